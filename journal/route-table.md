@@ -44,7 +44,7 @@ So below about 400 kbps a test has no jumbo packet. The job's chunks fill none t
 
 **Slow is not lost.** A path fails after 8 s. That alone would fail a busy or slow path, on which a frame waits behind megabytes. Both
 ends already replace a connection that stalls, so a connection that has outlived its test frame is making progress, and gets 30 s.
-A long frame of the job that is already in flight replaces the padding.
+Toward a rank, a long frame of the job that is already in flight replaces the padding.
 
 The request for a rank's padding was at first sent once for each connection. It travels on the control connection, so it can overtake the answer to the
 hello of the bulk connection, and the rank then ignores it. A path that had just been redialed then took the 30 s. The request is now repeated.
@@ -64,13 +64,13 @@ ranks can test their local path, so the rows carry their reports.
 
 ## Which routes a drain accepts
 
-Another route counts if payload has passed each of its paths in both directions, and its relay at this site is not draining.
+Another route counts if payload has passed each of its paths in both directions, neither relay has delivered a corrupt frame within 10 s, and its relay at this site is not draining.
 A peer that drains counts only if that relay has a path to every peer of this one.
 
 ## The tests of routes, and their duration
 
 `status`, `check`, `drain` and the metrics judge routes by payload, not by heartbeats. On their request, every relay tests its path to each of its ranks and
-peers, in both directions and also while it is drained. A long frame of the job counts; an idle path gets one frame of padding. The relays
+peers, in both directions and also while it is drained. Toward a rank, a long frame of the job counts, and an idle path gets one frame of padding. A peer always gets [a frame that it verifies](bug-route-test-uses-short-frames.md). The relays
 exchange the results, so any machine that reaches one relay sees all routes. A path without a result is no route, as that of a paused rank.
 
 | Case | Duration of a test |

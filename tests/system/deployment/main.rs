@@ -64,6 +64,7 @@ test_cases!(
     status_reports_a_cut_between_two_nodes,
     status_counts_no_stopped_relay_as_a_route_for_large_packets,
     metrics_count_stalls_of_payload_and_between_nodes,
+    metrics_count_stalls_of_payload_of_a_named_run,
     status_reports_lost_large_packets_between_two_nodes,
     commands_keep_their_timeout_during_a_name_server_outage,
     commands_work_if_only_a_slow_first_name_server_knows_the_name,

@@ -136,6 +136,21 @@ test_metrics_count_stalls_of_payload_and_between_nodes() {
   finish_job
 }
 
+test_metrics_count_stalls_of_payload_of_a_named_run() {
+  # shellcheck disable=SC2034 # `start_relay` reads it.
+  relay_options=(--metrics 127.0.0.1:9400)
+  create_ipv4_job
+  set_failure_timeout 10h
+  start_relays
+  FARLINK_RUN=member start_job
+  wait_for_output '^HEALTHY: running' run_farlink ocean-compute1 status --site ocean --run member
+  nft 'add rule inet firewall forward ip saddr 10.1.0.0/24 ip daddr 10.2.0.0/24 meta length > 1000 drop'
+  wait_for_output '^[12] of 2$' count_raised_gauges link_payload_stall_seconds
+  nft flush chain inet firewall forward
+  wait_for_output '^0 of 2$' count_raised_gauges link_payload_stall_seconds
+  finish_job
+}
+
 # Each relay reaches only one peer, so the stop of ocean-1 and atmosphere-2 would leave no path.
 test_drain_refuses_a_route_through_a_drained_peer() {
   nft 'add rule inet firewall forward ip saddr . ip daddr { 10.1.0.1 . 10.2.0.2, 10.1.0.2 . 10.2.0.1 } drop'

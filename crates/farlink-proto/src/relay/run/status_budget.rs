@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use crate::Time;
 use crate::relay::context::Context;
+use crate::wire::hop::RANK_HEARTBEAT_INTERVAL;
 
 /// In bytes per second, for the ranks of one run from all relays of their site: the frames of exact heard times, and the
 /// pushes of long statuses.
@@ -45,7 +46,8 @@ impl StatusBudget {
         frame_length: Option<usize>,
     ) -> bool {
         let relay_count = context.job.sites[context.site].relays.len();
-        let elapsed = now - std::mem::replace(&mut self.update_time, now);
+        // A longer time had no ranks, and its budget must not be spent at once.
+        let elapsed = (now - std::mem::replace(&mut self.update_time, now)).min(RANK_HEARTBEAT_INTERVAL);
         if let Some(length) = frame_length {
             let interval = (length * rank_count * relay_count) as f64 / HEARD_TIME_RATE;
             let max_interval = (context.job.failure_timeout / MIN_FRAME_COUNT).as_secs_f64();

@@ -1,0 +1,25 @@
+# `drain` and `check` approved a relay that could not carry the job's chunks
+
+**Found by** an independent, model-run test of gateways and operator commands.
+
+**Symptom.** One relay's port was behind a firewall that validates TLS records, or that relay corrupted every long chunk. `check` passed, `drain` approved the stop of its sibling, and the job failed.
+
+**Cause.** The route test sent 9,216 bytes, which stay inside TLS; chunks from 32 KiB on are sealed beside it. Nothing verified the content. A frame of the job replaced the test frame, although
+chunks grow with the relay's rate: at 200 Mbps they were short until the drain.
+
+**Fix.** Each test between two relays sends its own frame, on a stream that a chunk would take. From 13 Mbps on it has 32 KiB. The peer opens and verifies it, and otherwise closes the stream before it confirms anything.
+A relay whose ranks have [reported a corrupt frame](bug-corruption-is-invisible.md) within 10 s is no route for a drain either. The injected corruption, which stands for faulty memory, now hits test frames too.
+
+| Option | Result |
+| --- | --- |
+| A short sealed frame | Not built. Receivers bound the number of sections by their least length |
+| 32 KiB on every link | It takes 4 s at 64 kbps, and [9,216 bytes already took that link down](route-table.md) |
+| Count closed streams | Not needed. I expected the firewall to push the link into its slow state, and so back to short test frames. With both ports behind it the link stayed fast, and all eight paths were reported |
+| Only the ranks' reports | An idle job gives none, and a drain usually falls between two exchanges |
+
+**Cost.** 32 KiB instead of at most 9 kB for each pair of relays and test. On a faulty path, the test closes a stream twice a second for 8 s.
+Behind such a firewall, `check` now fails from 13 Mbps on, although chunks are sealed only from about 130 Mbps for each relay.
+
+**Limit.** The test between a rank and its relay still has 9,216 bytes, so it misses such a firewall within a site.
+
+**Tests.** `path_that_damages_only_sealed_payloads_is_no_route`, `relay_that_damages_its_output_is_no_route_while_the_job_is_idle`.

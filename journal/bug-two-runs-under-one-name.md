@@ -1,0 +1,16 @@
+# Two runs proceeded under one name
+
+**Found by** an independent, model-run test of gateways and operator commands.
+
+**Symptom.** While all ranks of a named run were paused, a submission of that name with other rank counts joined. Both runs succeeded, and would have shared their checkpoint files.
+
+**Cause.** Other rank counts make another slot, and a conflict required a use of the first slot within 3 s.
+
+**Fix.** The slots of a name now hold each other back as the ranks within one slot do. A submission waits beside a silent open run, and beside a failed run whose ranks are still heard. It is refused once the open run is heard again.
+A rank that returns after `failure_timeout` is refused if another run has begun under its name.
+
+**Limit.** A relay that restarts during the pause does not learn of the silent slot. One relay of any site that knows it suffices, because its refusal holds the join.
+
+**Cost.** After the loss of all nodes, a submission with other rank counts now waits for `failure_timeout`, like one with equal counts.
+
+**Test.** `submission_with_other_rank_counts_waits_beside_a_paused_run_and_is_refused_when_that_resumes`.
