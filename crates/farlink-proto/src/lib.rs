@@ -46,7 +46,7 @@ pub use relay::RelayEngine;
 pub use relay::api::*;
 pub use relay::campaigns::NoticeTable;
 pub use relay::run::launches::{LAUNCH_LIFETIME, LAUNCH_REPORT_INTERVAL};
-pub use relay::run::startup::{Startup, compute_initialization_report_interval};
+pub use relay::run::startup::{Startup, compute_initialization_report_interval, find_long_report_delay};
 pub use run_log::{Cause, Failure, RunLog, SignalRequest, convert_abort_code, find_abort_code};
 pub use segment_limit::{SMALL_SEGMENT_SIZE, SegmentLimiter, is_small_segment_size};
 pub use sequence_map::SequenceMap;

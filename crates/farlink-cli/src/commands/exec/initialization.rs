@@ -18,6 +18,9 @@ use super::orphans::find_rank_process;
 /// The least time before the first notice, and between two of them.
 const NOTICE_INTERVAL: Duration = Duration::from_secs(10);
 
+/// Most programs have left `MPI_Init` by then, and need no report.
+const FIRST_REPORT_DELAY: Duration = Duration::from_secs(1);
+
 /// Starts a thread that runs until each of `markers`, a world rank and its join marker, shows that the rank joins.
 pub fn start_reporting(job: Job, secret: Secret, site: usize, mut markers: Vec<(u32, PathBuf)>) -> io::Result<()> {
     let report_until_joined = move || {
@@ -27,11 +30,11 @@ pub fn start_reporting(job: Job, secret: Secret, site: usize, mut markers: Vec<(
         let mut relays: Vec<_> = job.sites[site].relays.clone().collect();
         // A launcher starts all supervisors at once, and their reports must not arrive together, or at one relay.
         rand::seq::SliceRandom::shuffle(&mut relays[..], &mut rand::rng());
-        thread::sleep(interval.mul_f64(rand::random()));
+        let mut delay = FIRST_REPORT_DELAY + interval.mul_f64(rand::random());
         // Each program of a script has its own timeout.
         let mut start_times = HashMap::new();
         while !markers.is_empty() {
-            thread::sleep(interval);
+            thread::sleep(std::mem::replace(&mut delay, interval));
             markers.retain(|(_, path)| read_join_marker(path) != JoinStage::Joining);
             for &(rank, ref marker) in
                 markers.iter().filter(|(_, path)| read_join_marker(path) == JoinStage::Initializing)

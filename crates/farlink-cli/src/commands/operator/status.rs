@@ -116,6 +116,10 @@ fn format_report(job: &Job, health: &JobHealth, lists_ranks: bool) -> String {
             false => "Missing ranks of a site in MPI_Init have not called it: see their nodes and output.",
         };
         lines.push(format!("  {advice}"));
+        let delay = farlink_proto::find_long_report_delay(job, &ranks.missing).map(format_duration);
+        lines.extend(delay.map(|delay| {
+            format!("  At a site of this size, a rank is also missing for up to {delay} after that call.")
+        }));
     }
     if lists_ranks && health.waits.message_age_seconds.is_some() {
         append_waits(&mut lines, job, &health.waits);

@@ -4,7 +4,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use farlink_config::Job;
+use farlink_config::{Job, format_duration};
 use serde::{Deserialize, Serialize};
 
 use crate::relay::context::Context;
@@ -26,6 +26,13 @@ pub(crate) const LAUNCHER_DELAY: Duration = Duration::from_secs(10);
 /// Returns the interval between two [`OperatorRequest::ReportInitialization`](crate::OperatorRequest) for a rank of `site`.
 pub fn compute_initialization_report_interval(job: &Job, site: usize) -> Duration {
     MIN_REPORT_INTERVAL.max(TIME_PER_REPORT * job.sites[site].ranks.len() as u32)
+}
+
+/// Returns how long the calls of `MPI_Init` by `ranks` can remain unreported, in whole seconds, if their site is large.
+pub fn find_long_report_delay(job: &Job, ranks: &RankSet) -> Option<Duration> {
+    let sites = (0..job.sites.len()).filter(|site| ranks.overlaps(&job.sites[*site].ranks.clone().into()));
+    let interval = sites.map(|site| compute_initialization_report_interval(job, site)).max()?;
+    (interval > 2 * MIN_REPORT_INTERVAL).then(|| Duration::from_secs(interval.as_secs() + 2))
 }
 
 /// The ranks of all sites on their way into a run.
@@ -96,7 +103,13 @@ impl Startup {
                 format!("the site's own MPI_Init has not returned for {}", unconnected.describe_by_site(job))
             }
             _ if missing == *unconnected => format!("no connection from {}", missing.describe_by_site(job)),
-            _ => format!("no call of MPI_Init from {}", missing.describe_by_site(job)),
+            _ => match find_long_report_delay(job, &missing).map(format_duration) {
+                Some(delay) => format!(
+                    "no report of a call of MPI_Init, which takes up to {delay} at a site of this size, from {}",
+                    missing.describe_by_site(job)
+                ),
+                None => format!("no call of MPI_Init from {}", missing.describe_by_site(job)),
+            },
         })
     }
 }

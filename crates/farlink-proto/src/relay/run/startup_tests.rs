@@ -40,3 +40,13 @@ fn probe_report_hides_no_waiting_rank() {
     let later = now + Duration::from_millis(700);
     assert!((1..100).contains(&receiver.slot.membership.describe_startup(later).started.count_ranks()));
 }
+
+#[test]
+fn unreported_ranks_of_a_large_site_are_not_said_to_have_omitted_their_call() {
+    let mut job = Job::new("test", "unused");
+    [("ocean", 480), ("atmosphere", 15_360)].into_iter().for_each(|(name, rank_count)| job.add_site(name, rank_count));
+    let startup = crate::Startup { started: [0, 480].into_iter().collect(), ..Default::default() };
+    let [small, large] = [0, 1].map(|site| startup.describe_delay(&job, &job.sites[site].ranks.clone().into()));
+    assert!(small.starts_with("no call of MPI_Init from ranks 1-479"), "{small}");
+    assert!(large.starts_with("no report of a call of MPI_Init, which takes up to 32s"), "{large}");
+}
