@@ -12,8 +12,8 @@ use crate::known_issues_failures::{create_cluster, join_ranks, post_message, tak
 
 const SECOND: Duration = Duration::from_secs(1);
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
-/// The payload length of the padding, if the segment size is unknown.
-pub const PADDING_LENGTH: usize = 9216;
+/// The payload lengths of a test frame toward a rank and toward a peer, if the segment size is unknown.
+const PADDING_LENGTHS: [usize; 2] = [9216, farlink_proto::MIN_SEALED_LENGTH];
 
 /// Repeats a request to `relay`, as a command does, and returns the rows once it has all that are due.
 pub fn test_routes(cluster: &mut Cluster, relay: usize) -> Vec<RouteRow> {
@@ -188,7 +188,7 @@ fn monitored_relay_tests_every_ten_seconds_for_five_minutes() {
         let mut frame_count = 0;
         let end_time = cluster.now + seconds * SECOND;
         while cluster.now < end_time {
-            cluster.run_step(|frame| frame_count += u32::from(frame.payload.len() == PADDING_LENGTH));
+            cluster.run_step(|frame| frame_count += u32::from(PADDING_LENGTHS.contains(&frame.payload.len())));
         }
         frame_count
     };

@@ -7,7 +7,7 @@ use farlink_proto::SendMode;
 
 use crate::cluster::{Cluster, FrameFilter};
 use crate::known_issues_failures::{join_ranks, post_message, post_receive, take_receive_results};
-use crate::route_table::{PADDING_LENGTH, test_routes};
+use crate::route_table::test_routes;
 
 const SECOND: Duration = Duration::from_secs(1);
 /// The payload length of a padded probe.
@@ -144,8 +144,7 @@ fn short_frames_that_pass_do_not_end_the_report_of_a_payload_stall() {
     post_message(&mut cluster, 0, 2);
     cluster.run_for(5 * SECOND);
     // One frame of padding passes, like a single TCP segment, and a relay of the receiving site stops.
-    cluster.is_dropped =
-        |source, destination, frame| EVERY_PATH(source, destination, frame) && frame.payload.len() != PADDING_LENGTH;
+    cluster.is_dropped = |source, destination, frame| EVERY_PATH(source, destination, frame) && !frame.is_path_test();
     test_routes(&mut cluster, 0);
     cluster.kill_engine(7);
     let waits = sample_payload_waits(&mut cluster, 10);

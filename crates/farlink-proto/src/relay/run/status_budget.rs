@@ -26,11 +26,8 @@ const GOLDEN_RATIO: f64 = 1.618_033_988_75;
 
 #[derive(Default)]
 pub(super) struct StatusBudget {
-    /// How many frames of exact times each rank has been due since the start, and when that was computed.
-    round_count: f64,
-    update_time: Time,
-    /// By rank, the round of its last status.
-    rounds: BTreeMap<u32, u64>,
+    /// By rank, the time of its last status.
+    status_times: BTreeMap<u32, Time>,
     /// When the long pushes so far fit their rate.
     push_end_time: Time,
 }
@@ -45,18 +42,17 @@ impl StatusBudget {
         (rank, rank_count): (u32, usize),
         frame_length: Option<usize>,
     ) -> bool {
-        let relay_count = context.job.sites[context.site].relays.len();
-        // A longer time had no ranks, and its budget must not be spent at once.
-        let elapsed = (now - std::mem::replace(&mut self.update_time, now)).min(RANK_HEARTBEAT_INTERVAL);
-        if let Some(length) = frame_length {
-            let interval = (length * rank_count * relay_count) as f64 / HEARD_TIME_RATE;
-            let max_interval = (context.job.failure_timeout / MIN_FRAME_COUNT).as_secs_f64();
-            self.round_count += elapsed.as_secs_f64() / interval.min(max_interval);
-        }
-        // The ranks take turns, and so do the relays of one rank.
-        let phase = (f64::from(rank) * GOLDEN_RATIO + context.get_own_index() as f64 / relay_count as f64).fract();
-        let round = (self.round_count + phase) as u64;
-        self.rounds.insert(rank, round).unwrap_or(0) < round && frame_length.is_some()
+        let previous_time = self.status_times.insert(rank, now).unwrap_or(now - RANK_HEARTBEAT_INTERVAL);
+        let Some(length) = frame_length else { return false };
+        let min_interval =
+            (length * rank_count * context.job.sites[context.site].relays.len()) as f64 / HEARD_TIME_RATE;
+        // The boundaries of the longest interval are boundaries of every other, so a changing length skips no rank.
+        let max_interval = (context.job.failure_timeout / MIN_FRAME_COUNT).as_secs_f64();
+        let interval = max_interval / (max_interval / min_interval).log2().floor().max(0.0).exp2();
+        // The ranks take turns.
+        let offset = (f64::from(rank + context.relay as u32) * GOLDEN_RATIO).fract() * max_interval;
+        let count_intervals = |time: Time| (((time - context.start_time).as_secs_f64() + offset) / interval) as u64;
+        count_intervals(previous_time) < count_intervals(now)
     }
 
     /// Returns whether to push a status of `length` bytes. Otherwise the rank gets it with the answer to its next heartbeat.

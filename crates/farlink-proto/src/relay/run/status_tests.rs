@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use farlink_codec::ByteOrder;
-use farlink_config::Job;
+use farlink_config::{Attachment, Job};
 
 use crate::rank_times::RankTimes;
 use crate::time::Timestamp;
@@ -22,7 +22,7 @@ const HEARTBEAT_STEP_COUNT: u32 = 50;
 const REPORT_STEP_COUNT: u32 = 20;
 
 fn create_job(failure_timeout: Duration) -> Arc<Job> {
-    let mut job = Job { failure_timeout, ..Job::new("test", "unused") };
+    let mut job = Job { failure_timeout, attachment: Some(Attachment::Direct), ..Job::new("test", "unused") };
     for (site, rank_count) in ["ocean", "atmosphere"].into_iter().zip(RANK_COUNTS) {
         job.add_site(site, rank_count);
         for index in 0..RELAY_COUNT {
