@@ -105,7 +105,6 @@ fn run_relay(failure_timeout: Duration, duration: Duration, silent_rank: u32) ->
 fn statuses_beside_late_ranks_stay_below_half_a_gigabit_and_have_the_first_deadline() {
     let (failure_timeout, late_ranks) = (Job::new("test", "unused").failure_timeout, 1920..17_280);
     let Outcome { known_times, true_times, rate } = run_relay(failure_timeout, Duration::from_secs(5), u32::MAX);
-    eprintln!("RATE {rate:e}");
     assert!(rate < 0.5e9, "the statuses take {rate:e} bits per second");
     let [known_time, true_time] = [known_times, true_times]
         .map(|times| times.iter_overlapping(late_ranks.clone()).map(|(_, time)| time).min().unwrap());
