@@ -118,11 +118,11 @@ fn command_sensor_is_read_although_the_parent_ignores_sigchld() {
     deployment.wait_for_report("ocean-1 sensor cpu: 99 (Critical)");
 }
 
-/// Waits until `drain` refuses the stop of ocean-1, whose sibling is faulty, and returns the output of `check`.
-fn assert_refused_drain(deployment: &Deployment) -> String {
-    let output = deployment.run_command(&["drain", "--name", "ocean-1", "--timeout", "5s"], 1);
-    assert_contains(&output, "cannot stop after 5s");
-    deployment.run_command(&["check"], 1)
+/// Returns whether `drain` refuses the stop of ocean-1, because its sibling is no route.
+fn is_drain_refused(deployment: &Deployment) -> bool {
+    let arguments = ["drain", "--name", "ocean-1", "--timeout", "1s"];
+    let output = deployment.create_command(&[], &deployment.job, &arguments).output().unwrap();
+    output.status.code() == Some(1) && String::from_utf8_lossy(&output.stderr).contains("the only known route")
 }
 
 /// The job is idle, so only the route test can show that the short frames of heartbeats prove nothing.
@@ -140,20 +140,14 @@ fn path_that_damages_only_sealed_payloads_is_no_route() {
     let _relays = [0, 1].map(|relay| deployment.start_relay_with(&ocean_job, relay, &[]));
     let _peer = deployment.start_relay(2);
     let _ranks = join_ranks(&deployment);
-    wait_for_measured_links(&deployment);
     deployment.run_command(&["drain", "--name", "ocean-1"], 0);
 
     remaining_count.store(u64::MAX, Relaxed);
-    assert_contains(&assert_refused_drain(&deployment), "from relay ocean-2 to relay atmosphere-1, small packets pass");
+    // A busy machine can put the link into its slow state, in which nothing is sealed.
+    deployment.wait_for_report("from relay ocean-2 to relay atmosphere-1, small packets pass");
+    wait_until(|| is_drain_refused(&deployment));
     remaining_count.store(0, Relaxed);
     deployment.run_command(&["drain", "--name", "ocean-1"], 0);
-}
-
-/// Waits until every relay has measured a capacity at which its route test is sealed.
-fn wait_for_measured_links(deployment: &Deployment) {
-    wait_until(|| {
-        (0..deployment.job.relays.len()).all(|relay| deployment.get_status(relay).links[0].capacity > 4_000_000)
-    });
 }
 
 #[test]
@@ -161,10 +155,11 @@ fn relay_that_damages_its_output_is_no_route_while_the_job_is_idle() {
     let deployment = Deployment::new([1, 1], [2, 1]);
     let relays = [0, 1, 2].map(|relay| deployment.start_relay_with(&deployment.job, relay, &["--corrupt-on-sigusr1"]));
     let _ranks = join_ranks(&deployment);
-    wait_for_measured_links(&deployment);
     kill_process(relays[1].get_pid(), Signal::USR1).unwrap();
     deployment.wait_for_report("from relay ocean-2 to relay atmosphere-1");
-    assert_refused_drain(&deployment);
+    deployment.run_command(&["check"], 1);
+    deployment.run_command(&["drain", "--name", "ocean-1", "--timeout", "1s"], 1);
+    wait_until(|| is_drain_refused(&deployment));
     deployment.run_command(&["drain", "--name", "ocean-1", "--resume"], 0);
     assert_contains(&deployment.run_command(&["drain", "--name", "ocean-2"], 0), "is drained");
 }

@@ -29,6 +29,18 @@ impl SiteLink {
         self.estimate.is_slow() || self.peers.iter().any(Peer::is_rate_low)
     }
 
+    /// Returns the greatest capacity that payload may find, in bytes per second. A slow period leaves a low estimate, which
+    /// only payload corrects.
+    pub(crate) fn estimate_max_capacity(&self, context: &Context) -> u64 {
+        match self.estimate.get_controller().has_converged() {
+            true => self.estimate.estimate_capacity() as u64,
+            false => context
+                .job
+                .get_max_rate(context.site, self.site)
+                .map_or(u64::MAX, |rate| rate.get_bits_per_second() / 8),
+        }
+    }
+
     /// Returns whether any connection to the peer `relay` uses small segments.
     pub(crate) fn has_small_segments(&self, context: &Context, relay: usize) -> bool {
         let peer = self.get_peer(relay);

@@ -57,7 +57,7 @@ impl WanTest {
         let (round_trip_time, capacity) = link.estimate_path();
         let frame_length = match link.has_slow_direction() {
             true => segment_size.min(ETHERNET_MTU.max((capacity as f64 * MAX_FRAME_DURATION.as_secs_f64()) as u64)),
-            false if capacity < MIN_SEALING_CAPACITY => segment_size.max(FULL_FRAME_LENGTH),
+            false if link.estimate_max_capacity(context) < MIN_SEALING_CAPACITY => segment_size.max(FULL_FRAME_LENGTH),
             false => segment_size.max(MIN_SEALED_LENGTH as u64),
         };
         let turn_duration =
