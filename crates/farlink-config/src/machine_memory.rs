@@ -23,7 +23,10 @@ fn find_lowest_limit(mount_point: &Path, membership: &str) -> Option<u64> {
         let (controllers, group) = line.split_once(':')?.1.split_once(":/")?;
         let (hierarchy, file_names) = match controllers {
             "" => (mount_point.to_owned(), ["memory.max", "memory.high"].as_slice()),
-            "memory" => (mount_point.join("memory"), ["memory.limit_in_bytes"].as_slice()),
+            // A hierarchy with several controllers has a symbolic link for each.
+            _ if controllers.split(',').any(|name| name == "memory") => {
+                (mount_point.join("memory"), ["memory.limit_in_bytes"].as_slice())
+            }
             _ => return None,
         };
         let directories = Path::new(group).ancestors().map(|ancestor| hierarchy.join(ancestor));
@@ -55,6 +58,7 @@ mod tests {
             ("0::/slurm/job/step\n", Some(3000)),
             ("0::/service\n", Some(2000)),
             ("0::/slurm\n", None),
+            ("4:memory,hugetlb:/job\n", Some(1000)),
             ("5:cpu,cpuacct:/service\n4:memory:/docker/container\n0::/\n", Some(1000)),
         ] {
             assert_eq!(find_lowest_limit(mount_point.path(), membership), expected_limit, "{membership}");
