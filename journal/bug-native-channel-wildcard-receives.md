@@ -11,7 +11,7 @@ the native sends stayed incomplete and kept their packets. Finalize then waited 
 **Fix.**
 
 - Each receive names its source. A rank posts four for each [connected peer](bug-first-native-send-blocks.md), and one `MPI_Testsome` tests the oldest of each.
-- At most 64 sends to a peer are incomplete. Later packets wait in a queue, which drops those that TCP has repeated. A library that delivers nothing thus keeps 4 MiB for each peer.
+- The library gets [at most 32 packets](bug-packets-block-native-messages.md) that the peer has not taken. One that delivers nothing thus keeps 2 MiB for each peer.
 - In finalize, each rank completes its peers' receives with four markers, and waits at most 5 s. That needs no barrier, synchronous send or message to itself.
 
 A self-test of wildcards in `MPI_Init` was rejected: it would find only this defect, and leave these libraries without the channel.

@@ -145,6 +145,10 @@ pub(crate) enum Control {
         sequence: u64,
         tag: u16,
     },
+    /// The native send of a direct message has completed.
+    DirectConfirmation {
+        sequence: u64,
+    },
     Channel(ChannelControl),
 }
 
@@ -155,6 +159,7 @@ impl Control {
             self,
             Self::Request { .. }
                 | Self::DirectRequest { .. }
+                | Self::DirectConfirmation { .. }
                 | Self::Reject { .. }
                 | Self::RequestCredit
                 | Self::Credit { .. }
@@ -184,12 +189,26 @@ pub(crate) enum ChannelControl {
     Acknowledgment {
         end_index: u64,
     },
-    /// Acknowledges too, and asks for all other records on TCP until a `Resume`.
+    /// Acknowledges too, and asks for all other records on TCP until a `Resume`. That answers the empty packet which
+    /// follows the peer's earlier ones, so a library that delivers nothing gets no more.
     Pause {
         end_index: u64,
     },
     Resume,
     Pairing(PairingControl),
+    /// A native receive has completed without a `DirectConfirmation`. The `Confirmation` that answers this replaces it.
+    RequestConfirmation {
+        sequence: u64,
+    },
+    Confirmation {
+        sequence: u64,
+    },
+    /// The sender has polled for a second, in which no direct transfer of the pair has completed.
+    TransferQuery,
+    /// Answers a `TransferQuery`, only if the sender is polling too. Its direct transfers with all ranks have `byte_count` bytes.
+    TransferAnswer {
+        byte_count: u64,
+    },
 }
 
 /// A step toward the first packets of a pair.

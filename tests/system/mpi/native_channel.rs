@@ -3,7 +3,7 @@
 
 use crate::RETURNED_REFUSALS;
 use crate::failures::ABORT_SIGNAL_PROLOGUE;
-use crate::fixture::{Fixture, Mpi, Outcome};
+use crate::fixture::{Fixture, Mpi, Outcome, SITES};
 use crate::site_messages::{OFI_OPTIONS, UCX_OPTIONS};
 
 /// Makes each rank a host, without a namespace.
@@ -181,8 +181,10 @@ fn library_gets_no_buffer_that_an_error_would_return() {
 
 /// Returns the outcome, and whether rank 0 has found its buffer unchanged after its receive had returned.
 fn interrupt_transfer(mpi: Mpi, launcher_options: &'static str, fault: &str, handler: &str) -> (Outcome, bool) {
+    // The script delays the report of a death.
+    const SCRIPT: &str = "\"$0\" \"$@\"; status=$?; sleep 1; exit $status";
     let mut fixture = create_channel_fixture(mpi, launcher_options, "native_channel.c");
-    fixture.prologue = format!("{ABORT_SIGNAL_PROLOGUE}\n{CHANNEL_PROLOGUE}").leak();
+    fixture.prologue = format!("{ABORT_SIGNAL_PROLOGUE}\n{CHANNEL_PROLOGUE}\n{SCRIPT}").leak();
     let outcome = fixture.run_program("expect = 'fails'\nfailure_timeout = '5s'", &["interrupt", fault, handler]);
     assert!(fixture.directory.path().join("interrupted").exists(), "{}", outcome.output);
     (outcome, fixture.directory.path().join("checkpoint-0").exists())
@@ -203,4 +205,31 @@ fn direct_receive_returns_no_error_although_the_handler_has_changed() {
         let (outcome, _) = interrupt_transfer(mpi, launcher_options, fault, "late_handler");
         assert_eq!(outcome.count_lines("the receive has returned an error"), 0, "{}", outcome.output);
     }
+}
+
+// This library completes a receive with success if its read of the sender's memory has failed.
+test_libraries!(direct_receive_from_a_dead_sender_gives_no_wrong_data, [mpich_5], |mpi| {
+    let options = "-genv MPIR_CVAR_NOLOCAL 1 -genv UCX_TLS self,posix,cma -disable-auto-cleanup";
+    let (outcome, _) = interrupt_transfer(mpi, options, "kill", "late_handler");
+    assert_eq!(outcome.count_lines("failed: bytes[index]"), 0, "{}", outcome.output);
+});
+
+fn create_dropping_fixture() -> Fixture {
+    let options = format!("{TCP_OPTIONS} --mca btl_tcp_port_min_v4 20000 --mca btl_tcp_port_range_v4 99");
+    create_channel_fixture(Mpi::OpenMpi, options.leak(), "native_channel.c")
+}
+
+#[test]
+fn library_that_delivers_nothing_only_delays_messages_and_finalize() {
+    create_dropping_fixture().expect_success("", &["drop", "0", "1"]);
+}
+
+/// On a busy machine, a long packet may meet the fault first. TCP then takes over, and the job succeeds.
+#[test]
+fn direct_transfer_that_the_library_never_completes_fails_the_job() {
+    let outcome =
+        create_dropping_fixture().run_program("expect = 'fails'\nfailure_timeout = '5s'", &["drop", "1300", "20"]);
+    let [ocean_status, atmosphere_status] = SITES.map(|site| outcome.get_exit_status(site));
+    let has_failed = outcome.count_lines("was unreachable from rank") > 0 && ocean_status * atmosphere_status != 0;
+    assert!(has_failed || outcome.count_lines(" passed") == 4, "{}", outcome.output);
 }

@@ -2,11 +2,12 @@
 //! may use. See `journal/native-channel.md`.
 //!
 //! The front end transmits *packets* of records, and the payloads of *direct* messages from buffer to buffer. It may delay
-//! either for any time. TCP takes over what an absent application would block, and carries all probes and notices.
+//! either for any time, and may lose packets. TCP takes over what an absent application would block, and carries all probes and notices.
 
 pub(crate) mod input;
 pub(crate) mod output;
 pub(crate) mod packet;
+pub(crate) mod window;
 
 use std::sync::atomic::Ordering;
 
@@ -73,8 +74,6 @@ pub enum NativeEvent<'a> {
     Sent(DirectTransfer),
     /// A [`NativeOperation::Receive`] has completed with this number of bytes.
     Received(DirectTransfer, usize),
-    /// No packet has arrived.
-    Idle,
     /// A wait of the application has reached this step.
     Pairing(PairingStep),
 }
@@ -132,6 +131,11 @@ impl LocalEndpoint {
     /// Returns whether a peer depends on this rank's polls for the first native message of their pair.
     pub fn has_pending_pairing(&self) -> bool {
         self.core.lock_state().protocol.has_pending_pairing()
+    }
+
+    /// Returns whether an operation waits for a direct transfer. One that stalls fails its pair.
+    pub fn awaits_direct_transfer(&self) -> bool {
+        self.core.lock_state().protocol.awaits_direct_transfer()
     }
 
     /// Records that the front end has looked for a packet. Concurrent calls may count as one.

@@ -96,14 +96,13 @@ impl NativeOutput {
         self.delivered_end > start
     }
 
-    /// Passes each queued packet to `send`.
+    /// Returns the first queued packet with its first index. The caller writes its header, and passes a clone to the front end.
     #[inline]
-    pub(crate) fn take_packets(&mut self, source: u32, acknowledged_end: u64, mut send: impl FnMut(Packet)) {
-        let start = self.packets.len() - std::mem::take(&mut self.queued_count);
-        for RetainedPacket { packet, first_index, .. } in self.packets.range_mut(start..) {
-            packet.write_header(source, *first_index, acknowledged_end);
-            send(packet.clone());
-        }
+    pub(crate) fn take_packet(&mut self) -> Option<(&mut Packet, u64)> {
+        let index = self.packets.len() - self.queued_count;
+        let RetainedPacket { packet, first_index, .. } = self.packets.get_mut(index)?;
+        self.queued_count -= 1;
+        Some((packet, *first_index))
     }
 
     /// Returns a notice for the peer, if no record has been delivered since the last call and the peer does not know that.

@@ -25,6 +25,8 @@ struct Header {
     first_index: U64,
     /// The source has processed the destination's records below this index.
     acknowledged_end: U64,
+    /// The number of the destination's packets that the source has received.
+    received_count: U32,
 }
 
 /// A packet's bytes. The pair keeps them until the peer acknowledges them, and the front end until its send completes.
@@ -40,12 +42,6 @@ impl Packet {
     #[inline]
     pub fn get_bytes(&self) -> &[u8] {
         &self.buffer[..self.size]
-    }
-
-    /// Returns whether the pair still keeps the packet. Otherwise its records have been delivered, or it has none.
-    #[inline]
-    pub fn is_retained(&self) -> bool {
-        Arc::strong_count(&self.buffer) > 1
     }
 
     #[inline]
@@ -64,12 +60,13 @@ impl Packet {
     }
 
     #[inline]
-    pub(crate) fn write_header(&mut self, source: u32, first_index: u64, acknowledged_end: u64) {
+    pub(crate) fn write_header(&mut self, source: u32, first_index: u64, acknowledged_end: u64, received_count: u32) {
         let header = Header {
             source: source.into(),
             length: ((self.size - HEADER_SIZE) as u32).into(),
             first_index: first_index.into(),
             acknowledged_end: acknowledged_end.into(),
+            received_count: received_count.into(),
         };
         self.get_bytes_mut()[..HEADER_SIZE].copy_from_slice(header.as_bytes());
     }
@@ -117,6 +114,7 @@ pub(crate) struct DecodedPacket<'a> {
     pub source: u32,
     pub first_index: u64,
     pub acknowledged_end: u64,
+    pub received_count: u32,
     /// For `iter_records`.
     pub records: &'a [u8],
 }
@@ -126,7 +124,13 @@ pub(crate) fn decode_packet(bytes: &[u8]) -> io::Result<DecodedPacket<'_>> {
     let (header, rest) = Header::ref_from_prefix(bytes).map_err(|_| io::Error::other("packet has no header"))?;
     let records = rest.get(..header.length.get() as usize).ok_or_else(|| io::Error::other("packet is truncated"))?;
     let (source, first_index) = (header.source.get(), header.first_index.get());
-    Ok(DecodedPacket { source, first_index, acknowledged_end: header.acknowledged_end.get(), records })
+    Ok(DecodedPacket {
+        source,
+        first_index,
+        acknowledged_end: header.acknowledged_end.get(),
+        received_count: header.received_count.get(),
+        records,
+    })
 }
 
 #[inline]

@@ -8,6 +8,7 @@ use std::io;
 
 use farlink_proto::{Envelope, Pattern, SendRequest};
 
+use super::direct_transfer::PairTransfers;
 use super::fallback::{Fallback, PairTimer};
 use super::pairing::{Pairing, PairingStage};
 use super::{Peer, Protocol};
@@ -15,11 +16,15 @@ use crate::inbox::MessageKey;
 use crate::native::input::NativeInput;
 use crate::native::output::{NativeOutput, NumberingWriter};
 use crate::native::packet::{PacketPool, decode_packet, iter_records};
+use crate::native::window::PacketWindow;
 use crate::native::{
-    DIRECT_TAG_COUNT, DirectTransfer, MIN_DIRECT_LENGTH, NativeEvent, NativeOperation, Packet, PathByteCounts,
+    DIRECT_TAG_COUNT, DirectTransfer, MIN_DIRECT_LENGTH, NativeEvent, NativeOperation, PathByteCounts,
 };
 use crate::outbox::Outbox;
-use crate::record::{Control, RecordWriter, decode_record};
+use crate::record::{Control, Record, RecordWriter, decode_record};
+
+/// The first index of the empty packet that asks for a `Resume`.
+const RESUME_REQUEST_INDEX: u64 = u64::MAX;
 
 /// The numbered records of one peer.
 #[derive(Default)]
@@ -27,6 +32,10 @@ pub(super) struct NativePair {
     pub output: NativeOutput,
     pub input: NativeInput,
     pub timer: PairTimer,
+    pub transfers: PairTransfers,
+    window: PacketWindow,
+    /// Whether the peer has asked for TCP, and waits for the packet that asks for a `Resume`.
+    pub needs_resume_request: bool,
     pub stage: PairingStage,
     /// The value of `count_records` up to which the peer is not invited again.
     pub retry_record_count: u64,
@@ -36,6 +45,12 @@ pub(super) struct NativePair {
 }
 
 impl NativePair {
+    #[inline]
+    fn has_packet_output(&self) -> bool {
+        let has_queued_output = self.output.has_queued_packets() || self.needs_resume_request;
+        self.input.needs_acknowledgment() || self.window.needs_report() || (has_queued_output && self.window.has_room())
+    }
+
     pub(super) fn count_records(&self) -> u64 {
         self.output.get_end_index() + self.input.get_next_index()
     }
@@ -49,6 +64,8 @@ pub(super) struct NativeChannel {
     pub pool: PacketPool,
     /// The peers that may have queued packets, or need an acknowledgment.
     pub ready_ranks: Vec<u32>,
+    /// Like `ready_ranks`, for the peers that have asked for TCP, and so depend on no exchange.
+    pub pausing_ranks: Vec<u32>,
     /// The direct messages that have matched, and those whose payload has been requested, each with its tag.
     pub matched_messages: Vec<MessageKey>,
     pub requested_messages: Vec<(MessageKey, u16)>,
@@ -85,7 +102,9 @@ impl NativeChannel {
         let writer = &mut NumberingWriter { output: &mut pair.output, pool: &mut self.pool, tcp, has_front_end };
         let has_written = write(&mut peer.outbox, writer);
         if pair.output.has_queued_packets() {
-            self.mark_ready(rank, pair);
+            if pair.window.has_room() {
+                self.mark_ready(rank, pair);
+            }
             self.fallback.watch_pair(rank, &mut pair.timer);
         } else if has_written {
             self.pairing.update_candidate(rank, pair);
@@ -140,22 +159,30 @@ impl Protocol {
         !self.channel.is_open || self.channel.fallback.is_active() || self.channel.pairing.is_pending()
     }
 
-    /// Returns whether an exchange without an event, or with [`NativeEvent::Idle`], has an effect.
+    /// Returns whether an exchange without an event has an effect.
     #[inline]
     pub(crate) fn has_native_work(&self) -> bool {
         let channel = &self.channel;
         channel.is_open
             && (channel.has_urgent_work()
                 || !(channel.empty_sends.is_empty() && channel.pairing.accepted_ranks.is_empty())
-                || channel.fallback.is_active())
+                || !channel.pausing_ranks.is_empty()
+                || channel.fallback.is_front_end_absent)
     }
 
     #[inline]
     pub(super) fn is_direct(&self, send: &SendRequest, length: u64) -> bool {
         self.channel.is_open
             && (MIN_DIRECT_LENGTH..=i32::MAX as u64).contains(&length)
-            && self.find_pairing_stage(send.destination) == Some(PairingStage::Connected)
+            && self.uses_packets(send.destination)
             && send.buffer.can_lend_memory()
+    }
+
+    /// Returns whether the pair of `rank` is connected, and the peer has not asked for TCP.
+    #[inline]
+    fn uses_packets(&self, rank: u32) -> bool {
+        let pair = self.peers.get(&rank).and_then(|peer| peer.native_pair.as_ref());
+        pair.is_some_and(|pair| pair.stage == PairingStage::Connected && !pair.output.is_paused)
     }
 
     pub(super) fn is_on_other_host(&self, rank: u32) -> bool {
@@ -172,18 +199,11 @@ impl Protocol {
         self.channel.fallback.record_exchange();
         match event {
             Some(NativeEvent::Packet(bytes)) => self.handle_packet(bytes)?,
-            Some(NativeEvent::Sent(DirectTransfer { key: (rank, sequence), length, .. })) => {
-                if let Some(peer) = self.peers.get_mut(&rank).filter(|_| length > 0) {
-                    peer.outbox.complete_direct_send(sequence);
-                }
-            }
+            Some(NativeEvent::Sent(transfer)) => self.handle_native_send(&transfer),
             Some(NativeEvent::Received(transfer, length)) => {
                 self.channel.free_tags.push(transfer.tag);
-                if length > 0 {
-                    self.inbox.complete_direct_receive(transfer.key);
-                }
+                self.handle_native_receive(&transfer, length);
             }
-            Some(NativeEvent::Idle) => self.resume_peers(),
             Some(NativeEvent::Pairing(step)) => self.run_pairing_step(step),
             None => {}
         }
@@ -199,21 +219,26 @@ impl Protocol {
 
     #[inline]
     pub(crate) fn take_packets(&mut self, operations: &mut Vec<NativeOperation>) {
-        let NativeChannel { ready_ranks, pool, packet_byte_count, .. } = &mut self.channel;
-        for rank in ready_ranks.drain(..) {
+        let NativeChannel { ready_ranks, pausing_ranks, pool, packet_byte_count, .. } = &mut self.channel;
+        for rank in ready_ranks.drain(..).chain(pausing_ranks.drain(..)) {
             let Some(pair) = self.peers.get_mut(&rank).and_then(|peer| peer.native_pair.as_mut()) else { continue };
-            pair.is_ready = false;
-            let mut send = |packet: Packet| {
+            let NativePair { output, input, window, is_ready, needs_packet, needs_resume_request, .. } = &mut **pair;
+            *is_ready = false;
+            *needs_packet |= input.needs_acknowledgment() || window.needs_report();
+            loop {
+                let mut empty_packet = None;
+                let (packet, first_index) = match window.has_room().then(|| output.take_packet()) {
+                    Some(Some(queued)) => queued,
+                    Some(None) if std::mem::take(needs_resume_request) => {
+                        (empty_packet.insert(pool.allocate_packet(0)), RESUME_REQUEST_INDEX)
+                    }
+                    _ if *needs_packet => (empty_packet.insert(pool.allocate_packet(0)), 0),
+                    _ => break,
+                };
+                packet.write_header(self.rank, first_index, input.acknowledge_records(), window.record_send());
+                *needs_packet = false;
                 *packet_byte_count += packet.get_bytes().len() as u64;
-                operations.push(NativeOperation::SendPacket(rank, packet));
-            };
-            let needs_packet = std::mem::take(&mut pair.needs_packet);
-            if pair.output.has_queued_packets() {
-                pair.output.take_packets(self.rank, pair.input.acknowledge_records(), send);
-            } else if needs_packet || pair.input.needs_acknowledgment() {
-                let mut packet = pool.allocate_packet(0);
-                packet.write_header(self.rank, 0, pair.input.acknowledge_records());
-                send(packet);
+                operations.push(NativeOperation::SendPacket(rank, packet.clone()));
             }
         }
     }
@@ -240,20 +265,20 @@ impl Protocol {
 
     /// Requests the payload of a direct message that has matched.
     pub(super) fn request_direct_payload(&mut self, key: MessageKey) {
-        match self.channel.has_front_end() && self.find_pairing_stage(key.0) == Some(PairingStage::Connected) {
+        match self.channel.has_front_end() && self.uses_packets(key.0) {
             true => self.channel.matched_messages.push(key),
             false => self.schedule_peer(key.0).outbox.push_control(Control::Request { sequence: key.1 }),
         }
     }
 
-    pub(super) fn handle_direct_request(&mut self, key: MessageKey, tag: u16) {
+    fn handle_direct_request(&mut self, key: MessageKey, tag: u16) {
         match self.channel.has_front_end() {
             true => self.channel.requested_messages.push((key, tag)),
             false => self.send_in_fragments(key, tag),
         }
     }
 
-    fn send_in_fragments(&mut self, key: MessageKey, tag: u16) {
+    pub(super) fn send_in_fragments(&mut self, key: MessageKey, tag: u16) {
         if !self.membership.has_failed(key.0) {
             self.schedule_peer(key.0).outbox.handle_request(key.1);
             self.channel.empty_sends.push(DirectTransfer { key, tag, address: 0, length: 0 });
@@ -292,7 +317,11 @@ impl Protocol {
         if self.get_native_pair(source).stage != PairingStage::Connected {
             self.connect_pair(source);
         }
+        self.get_native_pair(source).window.record_receipt(packet.received_count);
         self.handle_delivery(source, packet.acknowledged_end);
+        if packet.first_index == RESUME_REQUEST_INDEX {
+            self.resume_peer(source);
+        }
         if !packet.records.is_empty()
             && self.get_native_pair(source).input.accept_packet(packet.first_index, packet.records)
         {
@@ -300,7 +329,7 @@ impl Protocol {
             self.handle_due_packets(source)?;
         }
         let pair = self.peers.get_mut(&source).and_then(|peer| peer.native_pair.as_mut());
-        if let Some(pair) = pair.filter(|pair| pair.input.needs_acknowledgment()) {
+        if let Some(pair) = pair.filter(|pair| pair.has_packet_output()) {
             self.channel.mark_ready(source, pair);
         }
         Ok(())
@@ -317,7 +346,12 @@ impl Protocol {
     fn handle_packet_records(&mut self, source: u32, first_index: u64, records: &[u8]) -> io::Result<()> {
         for (index, record) in (first_index..).zip(iter_records(records)) {
             if self.get_native_pair(source).input.accept_packet_record(index, record.len()) {
-                self.process_record(source, decode_record(source, record)?)?;
+                match decode_record(source, record)? {
+                    Record::Control(Control::DirectRequest { sequence, tag }) => {
+                        self.handle_direct_request((source, sequence), tag)
+                    }
+                    record => self.process_record(source, record)?,
+                }
             }
         }
         Ok(())
@@ -330,7 +364,9 @@ impl Protocol {
             match self.peers.get_mut(&key.0).and_then(|peer| peer.outbox.lend_payload(key.1)) {
                 Some((address, length)) => {
                     self.channel.direct_byte_count += length as u64;
-                    operations.push(NativeOperation::Send(DirectTransfer { key, tag, address, length }));
+                    let transfer = DirectTransfer { key, tag, address, length };
+                    self.record_transfer_start(&transfer, false);
+                    operations.push(NativeOperation::Send(transfer));
                 }
                 None => self.send_in_fragments(key, tag),
             }
@@ -344,7 +380,9 @@ impl Protocol {
             let memory = self.inbox.find_receive_memory(key);
             let control = match memory.and_then(|memory| Some((memory, self.channel.allocate_tag()?))) {
                 Some(((address, length), tag)) => {
-                    operations.push(NativeOperation::Receive(DirectTransfer { key, tag, address, length }));
+                    let transfer = DirectTransfer { key, tag, address, length };
+                    self.record_transfer_start(&transfer, true);
+                    operations.push(NativeOperation::Receive(transfer));
                     Control::DirectRequest { sequence, tag }
                 }
                 None => Control::Request { sequence },

@@ -46,7 +46,7 @@ pub(super) struct Fallback {
     pub is_front_end_absent: bool,
     /// Whether the last tick has found work for the front end, and no exchange has followed.
     has_overdue_work: bool,
-    /// The peers with retained packets or missing records.
+    /// The peers with retained packets, missing records or direct transfers.
     watched_ranks: Vec<u32>,
     /// The peers that have been asked for TCP.
     paused_ranks: Vec<u32>,
@@ -137,25 +137,40 @@ impl Protocol {
             ChannelControl::Acknowledgment { end_index } => self.handle_delivery(source, end_index),
             ChannelControl::Pause { end_index } => {
                 self.handle_delivery(source, end_index);
-                let output = &mut self.schedule_peer(source).native_pair.get_or_insert_default().output;
-                output.is_paused = true;
-                output.request_repetition();
+                let pair = self.schedule_peer(source).native_pair.get_or_insert_default();
+                (pair.output.is_paused, pair.needs_resume_request) = (true, true);
+                pair.output.request_repetition();
+                if !self.channel.pausing_ranks.contains(&source) {
+                    self.channel.pausing_ranks.push(source);
+                }
             }
+            ChannelControl::RequestConfirmation { sequence } => {
+                self.push_channel_control(source, ChannelControl::Confirmation { sequence })
+            }
+            ChannelControl::Confirmation { sequence } => self.handle_confirmation((source, sequence)),
+            ChannelControl::TransferQuery => self.handle_transfer_query(source),
+            ChannelControl::TransferAnswer { byte_count } => self.handle_transfer_answer(source, byte_count),
             ChannelControl::Pairing(control) => self.handle_pairing_control(source, control),
             ChannelControl::Resume => {
-                self.schedule_peer(source).native_pair.get_or_insert_default().output.is_paused = false
+                let pair = self.schedule_peer(source).native_pair.get_or_insert_default();
+                (pair.output.is_paused, pair.needs_resume_request) = (false, false);
             }
         }
         Ok(())
     }
 
-    /// Lets the paused peers use the channel again. The front end has taken all their old packets, so those stay bounded.
-    pub(super) fn resume_peers(&mut self) {
-        while let Some(rank) = self.channel.fallback.paused_ranks.pop() {
-            if !self.membership.has_failed(rank) {
-                self.push_channel_control(rank, ChannelControl::Resume);
-            }
+    /// Lets `rank` use the channel again, if it is paused. The front end has taken all its old packets, so those stay bounded.
+    pub(super) fn resume_peer(&mut self, rank: u32) {
+        if let Some(index) = self.channel.fallback.paused_ranks.iter().position(|paused| *paused == rank) {
+            self.channel.fallback.paused_ranks.swap_remove(index);
+            self.push_channel_control(rank, ChannelControl::Resume);
         }
+    }
+
+    /// Makes the ticks visit the pair of `rank`, which exists.
+    pub(super) fn watch_native_pair(&mut self, rank: u32) {
+        let pair = self.peers.get_mut(&rank).and_then(|peer| peer.native_pair.as_mut()).expect("the pair exists");
+        self.channel.fallback.watch_pair(rank, &mut pair.timer);
     }
 
     #[inline]
@@ -181,8 +196,7 @@ impl Protocol {
             let first = MissingRecords { end_index, need, first: (next_index, tick), polling_tick_count: 0 };
             let missing = pair.timer.missing_records.get_or_insert(first);
             (missing.end_index, missing.need) = (end_index, need);
-            let pair = self.peers.get_mut(&source).and_then(|peer| peer.native_pair.as_mut()).expect("it exists");
-            self.channel.fallback.watch_pair(source, &mut pair.timer);
+            self.watch_native_pair(source);
         } else {
             self.push_channel_control(source, ChannelControl::Acknowledgment { end_index: next_index });
         }
@@ -212,6 +226,7 @@ impl Protocol {
     fn run_pair_tick(&mut self, rank: u32, sample: Sample) -> bool {
         let Some(peer) = self.peers.get(&rank).filter(|peer| peer.native_pair.is_some()) else { return false };
         let (need, has_queued_sends) = (self.compute_need(rank, peer, sample), peer.outbox.has_queued_sends());
+        self.run_transfer_tick(rank, sample.is_polling);
         let pair = self.get_native_pair(rank);
         let notice = pair.output.poll_notice(|| need);
         let end_index = pair.input.get_next_index();
@@ -223,7 +238,8 @@ impl Protocol {
             missing.needs_tcp(sample, has_queued_sends).then_some(ChannelControl::Pause { end_index })
         });
         let missing = pair.timer.missing_records.take_if(|_| answer.is_some());
-        pair.timer.is_watched = pair.output.has_retained_packets() || pair.timer.missing_records.is_some();
+        pair.timer.is_watched =
+            pair.output.has_retained_packets() || pair.timer.missing_records.is_some() || pair.transfers.needs_ticks();
         let is_watched = pair.timer.is_watched;
         let is_paused = matches!(answer, Some(ChannelControl::Pause { .. }));
         notice.into_iter().chain(answer).for_each(|control| self.push_channel_control(rank, control));

@@ -2,6 +2,7 @@
 
 mod budgets;
 mod channel;
+mod direct_transfer;
 mod fallback;
 pub(crate) mod inspection;
 mod pairing;
@@ -614,7 +615,9 @@ impl Protocol {
     fn handle_control(&mut self, source: u32, control: Control) -> io::Result<()> {
         match control {
             Control::Channel(control) => return self.handle_channel_control(source, control),
-            Control::DirectRequest { sequence, tag } => self.handle_direct_request((source, sequence), tag),
+            // It has come by TCP, so the library may not work. `handle_packet_records` takes those in packets.
+            Control::DirectRequest { sequence, tag } => self.send_in_fragments((source, sequence), tag),
+            Control::DirectConfirmation { sequence } => self.handle_confirmation((source, sequence)),
             Control::Request { sequence } => self.schedule_peer(source).outbox.handle_request(sequence),
             Control::Reject { sequence } => {
                 let error = Error::PeerFinalized { rank: source };

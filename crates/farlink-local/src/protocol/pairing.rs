@@ -176,8 +176,7 @@ impl Protocol {
     }
 
     /// Returns `None` if `rank` has failed, or has no numbered records.
-    #[inline]
-    pub(super) fn find_pairing_stage(&self, rank: u32) -> Option<PairingStage> {
+    fn find_pairing_stage(&self, rank: u32) -> Option<PairingStage> {
         Some(self.peers.get(&rank)?.native_pair.as_ref()?.stage)
     }
 

@@ -105,9 +105,7 @@ impl NativeLibrary {
             };
             protocol.begin_native_exchange(Some(event), &mut operations).unwrap();
         }
-        for event in [NativeEvent::Idle, NativeEvent::Pairing(PairingStep::Start)] {
-            protocol.begin_native_exchange(Some(event), &mut operations).unwrap();
-        }
+        protocol.begin_native_exchange(Some(NativeEvent::Pairing(PairingStep::Start)), &mut operations).unwrap();
         self.start_operations(rank, operations, program, now);
     }
 

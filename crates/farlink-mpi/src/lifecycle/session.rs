@@ -85,7 +85,7 @@ pub fn join_job() -> Result<()> {
     let communicator = Communicator::new(world, WORLD_CONTEXT, group, None);
     let agreement = exchange_properties(&communicator, channel_setting)?;
     if session.agreement.get_or_init(|| agreement).has_native_channel {
-        site_paths::open_native_channel();
+        site_paths::open_native_channel()?;
     }
     communicator.register_communicator();
     environment::correct_process_count(get_abi().info_env)?;

@@ -47,13 +47,13 @@ impl ChannelSetting {
 }
 
 /// Every rank of the site must call this, or none.
-pub fn open_native_channel() {
+pub fn open_native_channel() -> crate::abi::error::Result<()> {
     native_channel::open_channel(|| match get_session().endpoint.get_call_tracker().has_blocking_call() {
         _ if has_background_calls() => Activity::Forwarding,
         true => Activity::Blocked,
         false if take_native_use() => Activity::Calling,
         false => Activity::Computing,
-    });
+    })
 }
 
 /// Prints the bytes that this rank has sent on each path, if the user has asked for that.

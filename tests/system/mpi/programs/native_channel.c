@@ -1,4 +1,6 @@
 /* Messages between the two hosts of each site. The argument selects the case. */
+#include <linux/filter.h>
+#include <netinet/in.h>
 #include <signal.h>
 #include <sys/mman.h>
 
@@ -81,6 +83,22 @@ static void send_to_sleeping_rank(void) {
     }
 }
 
+/* The message of the native barrier follows packets for which the library has no receives. */
+static void send_burst_before_native_call(void) {
+    enum { MESSAGE_COUNT = 500 };
+    int values[MESSAGE_COUNT];
+    MPI_Request requests[MESSAGE_COUNT];
+    for (int index = 0; index < MESSAGE_COUNT; index++) {
+        values[index] = rank % 2 ? -1 : index;
+        if (rank % 2) MPI_Irecv(&values[index], 1, MPI_INT, peer, 0, MPI_COMM_WORLD, &requests[index]);
+    }
+    MPI_Barrier(site);
+    for (int index = 0; index < MESSAGE_COUNT && rank % 2 == 0; index++) MPI_Isend(&values[index], 1, MPI_INT, peer, 0, MPI_COMM_WORLD, &requests[index]);
+    MPI_Barrier(site);
+    MPI_Waitall(MESSAGE_COUNT, requests, MPI_STATUSES_IGNORE);
+    for (int index = 0; index < MESSAGE_COUNT; index++) CHECK(values[index] == index);
+}
+
 /* Rank 1 gets `signal_number` in the middle of a message. If it has stopped, it continues after rank 0's receive has ended.
  * With `is_handler_late`, errors are fatal when the operations start. */
 static void interrupt_transfer(int signal_number, int is_handler_late) {
@@ -105,11 +123,29 @@ static void interrupt_transfer(int signal_number, int is_handler_late) {
         usleep(100000);
         int code = MPI_Wait(&request, MPI_STATUS_IGNORE);
         fprintf(stderr, "the receive has returned %s\n", code == MPI_SUCCESS ? "its message" : "an error");
+        for (int index = 0; index < length && code == MPI_SUCCESS; index++) CHECK(bytes[index] == (char)(index + index / 251));
         memset(bytes, 0, length);
         kill(process_id, SIGCONT);
     }
     for (double end_time = MPI_Wtime() + 1; MPI_Wtime() < end_time;) MPI_Iprobe(MPI_ANY_SOURCE, 0, site, &flag, MPI_STATUS_IGNORE);
     if (rank == 0) free_buffer(bytes, length, 0), write_checkpoint();
+}
+
+/* Makes the sockets of Open MPI's TCP transport, which listens on ports from 20000, drop each segment above `max_length`. */
+static void drop_library_segments(int max_length) {
+    struct sock_filter instructions[] = {BPF_STMT(BPF_LD | BPF_W | BPF_LEN, 0), BPF_JUMP(BPF_JMP | BPF_JGT | BPF_K, max_length, 0, 1),
+                                         BPF_STMT(BPF_RET | BPF_K, 0), BPF_STMT(BPF_RET | BPF_K, -1)};
+    struct sock_fprog filter = {sizeof instructions / sizeof *instructions, instructions};
+    int socket_count = 0;
+    for (int descriptor = 0; descriptor < 1024; descriptor++) {
+        struct sockaddr_in own, other;
+        socklen_t own_length = sizeof own, other_length = sizeof other;
+        if (getsockname(descriptor, (void *)&own, &own_length) || getpeername(descriptor, (void *)&other, &other_length)) continue;
+        if (own.sin_family != AF_INET || (ntohs(own.sin_port) / 100 != 200 && ntohs(other.sin_port) / 100 != 200)) continue;
+        socket_count += setsockopt(descriptor, SOL_SOCKET, SO_ATTACH_FILTER, &filter, sizeof filter) == 0;
+    }
+    CHECK(socket_count > 0);
+    MPI_Barrier(MPI_COMM_WORLD);
 }
 
 /* Rank 1 dies after rank 0 has requested its payload. */
@@ -141,6 +177,11 @@ int main(int count, char **arguments) {
             exchange_by_blocking_sends(LENGTHS[index]);
         }
         send_to_sleeping_rank();
+        run_ping_pong(LENGTHS[0]);
+        send_burst_before_native_call();
+    } else if (!strcmp(arguments[1], "drop")) {
+        drop_library_segments(atoi(arguments[2]));
+        for (int round = 0; round < atoi(arguments[3]); round++) run_ping_pong(LENGTHS[2]);
     } else if (!strcmp(arguments[1], "interrupt")) {
         interrupt_transfer(strcmp(arguments[2], "pause") ? SIGKILL : SIGSTOP, !strcmp(arguments[3], "late_handler"));
         return MPI_Finalize();

@@ -1,6 +1,6 @@
 //! Carries the local path's packets and direct messages between hosts, in the site's own MPI. See `journal/native-channel.md`.
 //!
-//! It uses only non-blocking sends and receives of bytes on the private communicator, inside the program's calls. It never
+//! It uses only non-blocking sends and receives of bytes on a private communicator, inside the program's calls. It never
 //! cancels or uses a wildcard, and holds no lock of the endpoint during a native call.
 #![allow(unsafe_code)]
 
@@ -14,9 +14,10 @@ use farlink_local::{
 use farlink_proto::{Envelope, Pattern};
 use parking_lot::Mutex;
 
-use super::packet_transport::{FATAL_ERRORS, PACKET_TAG, PacketTransport, start_receive, start_send, test_completion};
+use super::packet_transport::{PACKET_TAG, PacketTransport, start_receive, start_send, test_completion};
 use super::{SCHEDULE, run_without_yield};
-use crate::abi::native::{Variable, declare_functions};
+use crate::abi::error::Result;
+use crate::abi::native::{self, Variable, declare_functions};
 use crate::abi::{Address, Comm, Datatype, Request, Status, get_abi};
 use crate::state::session::get_session;
 
@@ -80,8 +81,10 @@ impl Channel {
             let address = unsafe { Address::from_word(transfer.address) };
             let (rank, tag) = ((transfer.key.0 - first_rank) as i32, FIRST_DIRECT_TAG + i32::from(transfer.tag));
             let start = if is_receive { start_receive } else { start_send };
-            let request = start(address, transfer.length as i32, byte, rank, tag, comm).expect(FATAL_ERRORS);
-            self.transfers.push_back((request, transfer, is_receive));
+            match start(address, transfer.length as i32, byte, rank, tag, comm) {
+                Ok(request) => self.transfers.push_back((request, transfer, is_receive)),
+                Err(error) => self.packets.handle_error(rank as u32, &error),
+            }
         }
     }
 
@@ -91,15 +94,23 @@ impl Channel {
         let mut has_progress = false;
         for _ in 0..self.transfers.len().min(TRANSFERS_PER_POLL) {
             let Some(entry @ (request, transfer, is_receive)) = self.transfers.pop_front() else { break };
-            let Some(mut status) = test_completion(request) else {
-                self.transfers.push_back(entry);
-                continue;
+            let mut status = match test_completion(request) {
+                Ok(Some(status)) => status,
+                Ok(None) => {
+                    self.transfers.push_back(entry);
+                    continue;
+                }
+                Err(error) => {
+                    // The operation fails with the peer, or at the timeout of direct transfers.
+                    self.packets.handle_error(transfer.key.0 - self.first_rank, &error);
+                    continue;
+                }
             };
             has_progress = true;
             self.exchange_work(Some(match is_receive {
                 true => NativeEvent::Received(
                     transfer,
-                    get_count(&mut status, get_abi().byte).expect(FATAL_ERRORS) as usize,
+                    get_count(&mut status, get_abi().byte).expect("the status is valid") as usize,
                 ),
                 false => NativeEvent::Sent(transfer),
             }));
@@ -116,7 +127,7 @@ impl Channel {
             })
             .is_some();
         if !has_packet && self.local.has_native_work() {
-            self.exchange_work(Some(NativeEvent::Idle));
+            self.exchange_work(None);
         }
         if has_packet || !self.transfers.is_empty() {
             SCHEDULE.record_use();
@@ -140,7 +151,7 @@ impl Channel {
 
     /// Advances the operations once the site has settled. The packets are duplicates, or concern no operation.
     fn discard_packets(&mut self) {
-        self.transfers.retain(|transfer| test_completion(transfer.0).is_none());
+        self.transfers.retain(|transfer| matches!(test_completion(transfer.0), Ok(None)));
         if let Some((index, buffer)) = self.packets.poll_packet() {
             self.packets.release_buffer(index, buffer);
         }
@@ -154,18 +165,21 @@ fn try_with_channel<T>(action: impl FnOnce(&mut Channel) -> T) -> Option<T> {
 }
 
 /// Every rank of the site must call this, or none.
-pub fn open_channel(get_activity: fn() -> Activity) {
+pub fn open_channel(get_activity: fn() -> Activity) -> Result<()> {
     let session = get_session();
+    let comm = native::duplicate_comm(session.private_world)?;
+    native::set_error_handler(comm, get_abi().get_errors_return())?;
     let channel = Channel {
         local: session.endpoint.get_local(),
-        comm: session.private_world,
+        comm,
         first_rank: session.site_ranks.start,
-        packets: PacketTransport::new(session.private_world, session.site_ranks.len()),
+        packets: PacketTransport::new(comm, session.site_ranks.len()),
         transfers: VecDeque::new(),
         operations: Vec::new(),
     };
     channel.local.open_native_channel(get_activity);
     CHANNEL.get_or_init(|| Mutex::new(Some(channel)));
+    Ok(())
 }
 
 #[inline]
@@ -274,8 +288,7 @@ pub fn close_channel() {
         })
     };
     // The payloads that have been sent complete their receives, whose requests the program may have freed.
-    let has_payloads = |channel: &Channel| channel.transfers.iter().any(|entry| entry.2);
-    if !wait_unless_failed(&mut || !(channel.poll_operations() | has_payloads(channel))) {
+    if !wait_unless_failed(&mut || !(channel.poll_operations() | local.awaits_direct_transfer())) {
         return;
     }
     local.close_native_channel(&mut channel.operations);

@@ -1,0 +1,159 @@
+//! The part of the protocol that ends the direct transfers of the [native channel](crate::native).
+//!
+//! A library may report success for a receive whose sender has died. So a receive also needs the sender's confirmation, which
+//! follows the native send, or else a request after the native receive.
+//!
+//! A transfer that never completes fails its pair. TCP cannot take over, because the library keeps the buffers. The library
+//! may need calls of both ranks, so only the time in which both poll counts: a rank asks its peer after each second of its own
+//! polling, and counts the answers.
+
+use std::time::Duration;
+
+use rustc_hash::FxHashMap;
+
+use super::Protocol;
+use crate::inbox::MessageKey;
+use crate::native::DirectTransfer;
+use crate::record::{ChannelControl, Control, Notice};
+
+/// The ticks of the fallback timer between two queries, which last at least a second.
+const TICKS_PER_QUERY: u64 = 500;
+/// The least rate of all direct transfers of one rank, in bytes per second.
+const MIN_RATE: u64 = 1 << 20;
+/// Added to `failure_timeout`. After a cut, the library's retransmission timer can last about as long as the cut.
+const TIMEOUT_MARGIN: Duration = Duration::from_secs(3);
+/// A query is answered at this tick after its arrival. The first tick of a timer observes no polls.
+const ANSWER_TICK_COUNT: u8 = 2;
+
+struct Transfer {
+    length: u64,
+    /// Whether the native receive has completed.
+    has_arrived: bool,
+    is_confirmed: bool,
+}
+
+#[derive(Default)]
+pub(super) struct PairTransfers {
+    /// By their sequence number, and whether they are received.
+    pending: FxHashMap<(u64, bool), Transfer>,
+    /// The native receives that have completed since the last tick. It requests the confirmations that are still missing.
+    unconfirmed_sequences: Vec<u64>,
+    polling_tick_count: u64,
+    /// The answers since a transfer has last completed.
+    answer_count: u64,
+    /// The ticks until the peer's query is answered, or 0.
+    remaining_tick_count: u8,
+}
+
+impl PairTransfers {
+    pub(super) fn needs_ticks(&self) -> bool {
+        !self.pending.is_empty() || self.remaining_tick_count > 0
+    }
+
+    fn remove_transfer(&mut self, sequence: u64, is_receive: bool) -> Option<Transfer> {
+        (self.polling_tick_count, self.answer_count) = (0, 0);
+        self.pending.remove(&(sequence, is_receive))
+    }
+}
+
+impl Protocol {
+    pub(super) fn record_transfer_start(&mut self, transfer: &DirectTransfer, is_receive: bool) {
+        let (rank, sequence) = transfer.key;
+        let transfer = Transfer { length: transfer.length as u64, has_arrived: false, is_confirmed: false };
+        self.get_native_pair(rank).transfers.pending.insert((sequence, is_receive), transfer);
+        self.watch_native_pair(rank);
+    }
+
+    pub(super) fn handle_native_send(&mut self, transfer: &DirectTransfer) {
+        let (rank, sequence) = transfer.key;
+        if self.find_transfers(rank).and_then(|transfers| transfers.remove_transfer(sequence, false)).is_some() {
+            let outbox = &mut self.schedule_peer(rank).outbox;
+            outbox.complete_direct_send(sequence);
+            outbox.push_control(Control::DirectConfirmation { sequence });
+        }
+    }
+
+    /// A `length` of 0 means that fragments replace the payload. Any other wrong one leads to the timeout.
+    pub(super) fn handle_native_receive(&mut self, transfer: &DirectTransfer, length: usize) {
+        let (rank, sequence) = transfer.key;
+        let Some(transfers) = self.find_transfers(rank) else { return };
+        if length == 0 {
+            transfers.remove_transfer(sequence, true);
+        } else if length == transfer.length {
+            transfers.unconfirmed_sequences.push(sequence);
+            self.update_direct_receive(transfer.key, |transfer| transfer.has_arrived = true);
+        }
+    }
+
+    pub(super) fn handle_confirmation(&mut self, key: MessageKey) {
+        self.update_direct_receive(key, |transfer| transfer.is_confirmed = true);
+    }
+
+    fn update_direct_receive(&mut self, key @ (rank, sequence): MessageKey, update: impl FnOnce(&mut Transfer)) {
+        let Some(transfers) = self.find_transfers(rank) else { return };
+        let Some(transfer) = transfers.pending.get_mut(&(sequence, true)) else { return };
+        update(transfer);
+        if transfer.has_arrived && transfer.is_confirmed {
+            transfers.remove_transfer(sequence, true);
+            self.inbox.complete_direct_receive(key);
+        }
+    }
+
+    /// Returns `None` if `rank` has failed.
+    fn find_transfers(&mut self, rank: u32) -> Option<&mut PairTransfers> {
+        Some(&mut self.peers.get_mut(&rank)?.native_pair.as_mut()?.transfers)
+    }
+
+    /// Returns whether an operation waits for a direct transfer. A receive that has got fragments instead does not.
+    pub(crate) fn awaits_direct_transfer(&self) -> bool {
+        self.peers.keys().any(|rank| self.iter_awaited_lengths(*rank).next().is_some())
+    }
+
+    pub(super) fn run_transfer_tick(&mut self, rank: u32, is_polling: bool) {
+        for sequence in std::mem::take(&mut self.get_native_pair(rank).transfers.unconfirmed_sequences) {
+            if self.get_native_pair(rank).transfers.pending.contains_key(&(sequence, true)) {
+                self.push_channel_control(rank, ChannelControl::RequestConfirmation { sequence });
+            }
+        }
+        let timer = &mut self.get_native_pair(rank).transfers;
+        let is_answer_due = timer.remaining_tick_count == 1 && is_polling;
+        timer.remaining_tick_count = timer.remaining_tick_count.saturating_sub(1);
+        timer.polling_tick_count += u64::from(is_polling && !timer.pending.is_empty());
+        if timer.polling_tick_count >= TICKS_PER_QUERY {
+            timer.polling_tick_count = 0;
+            self.push_channel_control(rank, ChannelControl::TransferQuery);
+        }
+        if is_answer_due {
+            let byte_count = self.count_awaited_bytes();
+            self.push_channel_control(rank, ChannelControl::TransferAnswer { byte_count });
+        }
+    }
+
+    pub(super) fn handle_transfer_query(&mut self, source: u32) {
+        self.get_native_pair(source).transfers.remaining_tick_count = ANSWER_TICK_COUNT;
+        self.watch_native_pair(source);
+    }
+
+    /// The peer's own transfers have `byte_count` bytes, and may delay those with this rank.
+    pub(super) fn handle_transfer_answer(&mut self, source: u32, byte_count: u64) {
+        let transfer_time = Duration::from_secs(self.count_awaited_bytes().saturating_add(byte_count) / MIN_RATE);
+        let timeout = self.get_failure_timeout().saturating_add(TIMEOUT_MARGIN + transfer_time);
+        let is_awaited = self.iter_awaited_lengths(source).next().is_some();
+        let timer = &mut self.get_native_pair(source).transfers;
+        timer.answer_count = if is_awaited { timer.answer_count + 1 } else { 0 };
+        if Duration::from_secs(timer.answer_count) > timeout {
+            self.add_notice(Notice { ranks: source..source + 1, observer: Some(self.rank) });
+        }
+    }
+
+    fn count_awaited_bytes(&self) -> u64 {
+        self.peers.keys().flat_map(|rank| self.iter_awaited_lengths(*rank)).sum()
+    }
+
+    fn iter_awaited_lengths(&self, rank: u32) -> impl Iterator<Item = u64> {
+        let transfers = self.peers.get(&rank).into_iter().flat_map(|peer| &peer.native_pair);
+        transfers.flat_map(|pair| &pair.transfers.pending).filter_map(move |(&(sequence, is_receive), transfer)| {
+            (!is_receive || self.inbox.find_receive_memory((rank, sequence)).is_some()).then_some(transfer.length)
+        })
+    }
+}

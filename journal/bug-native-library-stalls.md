@@ -1,0 +1,19 @@
+# A fault that stopped only the native library hung the job
+
+**Finder.** An independent, model-run test of the MPI layer, with an MTU black hole, a payload stall and a TCP reset on a site's LAN.
+
+**Symptom.** A program that used only `MPI_COMM_WORLD` stopped at its next long message, or in `MPI_Finalize`, while `status` said `HEALTHY`. Without the [native channel](native-channel.md) it continued, or failed in time.
+
+**Cause.** Farlink's own connections survive these faults, and the library's do not. A direct transfer had no timer, and finalize waited for every packet. A pair also returned to the library
+whenever its receiver polled, so each message waited for TCP to take over again, and any error of the library was fatal.
+
+**Fix.**
+
+- A pair leaves TCP only when an empty packet has arrived behind the missing ones. A direct transfer starts only if its request has come in a packet. So a library that has stopped gets nothing more.
+- The channel has a communicator that returns errors. After one, the pair stays on TCP, with a warning.
+- A direct transfer that has started cannot move to TCP, because the library keeps both buffers. It fails the pair once both ranks have polled for `failure_timeout` + 3 s, plus a second for each MiB
+  of their pending transfers, without a completion. Each second of that is a query and its answer, so time in which either rank computes does not count.
+
+**Limit.** A black hole that begins while a pair uses direct transfers ends the job, where a native run would hang. A rank in a native call answers no query, because that call may be a long file access.
+
+**Tests.** `native_channel::library_that_delivers_nothing_only_delays_messages_and_finalize` and `direct_transfer_that_the_library_never_completes_fails_the_job` put a filter on the library's sockets.
