@@ -514,6 +514,15 @@ Decisions:
 
 Bugs:
 
+- [`status` gave the previous run's success after a refused submission](bug-status-after-a-refused-submission.md)
+- [The documented replacement of a gateway ended a named run](bug-status-ignores-named-runs.md)
+- [Two runs proceeded under one name](bug-two-runs-under-one-name.md)
+- [`drain` and `check` approved a relay that could not carry the job's chunks](bug-route-test-uses-short-frames.md)
+- [A gateway that corrupted payload was invisible](bug-corruption-is-invisible.md)
+- [Two alerts missed named runs](bug-metrics-of-named-runs.md)
+- [Late ranks made the relays send gigabits of statuses](bug-statuses-of-late-ranks.md)
+- [Thousands of ranks were said not to have called `MPI_Init`](bug-late-reports-of-initialization.md)
+- [`verify` passed samples and histories that lacked a part](bug-verify-accepts-incomplete-records.md)
 - [`check` passed a gateway that lost all large outbound packets](bug-blocked-path-on-slow-link.md)
 - [`check` hung on a sensor file that blocks](bug-check-hangs-on-sensor-file.md)
 - [`check --program` takes another path of the system's interpreter for another interpreter](bug-check-misses-an-alias-of-the-interpreter.md)

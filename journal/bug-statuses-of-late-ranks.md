@@ -22,10 +22,12 @@ A push follows whenever more ranks are heard, which late ranks cause all the tim
 | **Intervals from the frame's present length** | 103 Mbps |
 
 The figures are from one relay engine of eight, with 1,920 direct ranks, and a scattered tenth of 15,360 others in each report. With the exact times after every status it was 41 Gbps.
+In the simulator, 512 + 1,536 direct ranks with 768 pauses and two silent ranks met every deadline, and their heartbeat bytes on the LANs fell from 899 to 377 MB (one seed).
+The full size did not finish there within 400 s on a busy core, and has not run on separate machines since.
 
 **Cost and limits.** While the frames exceed their budget, a rank's time for a healthy neighbor of a late rank can be old, by up to a quarter of `failure_timeout`. That delays the count of a stall toward that neighbor. It
 can bring an error forward by as much, if a long outage follows while the oldest rank of its range is one that has already failed, or while no single relay hears of all ranks.
 With a short `failure_timeout` the four frames exceed the budget: at this size, below 5 minutes, and up to 1 Gbps at 30 s.
-A rank with over 1,024 peers still gets exact sets of reachable ranks in each answer.
+A rank with over 1,024 peers still gets exact rank sets in each answer (`known_issue_statuses_to_ranks_with_many_peers_grow_with_fragmented_sets`).
 
 **Tests.** `statuses_beside_late_ranks_stay_below_half_a_gigabit_and_have_the_first_deadline`, `rank_tells_a_silent_rank_from_its_late_neighbors_before_the_failure_timeout`.

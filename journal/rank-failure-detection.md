@@ -42,7 +42,8 @@ Errors were up to `T` late if all of those failed.
 | The exact 16 oldest ranges | Late for the seventeenth |
 | **Exact times for every rank, as one shared frame** | The relay encodes them once for each change, and a trunk carries each version once |
 
-The bytes on the LAN therefore grow with the nodes, not the ranks. They are about 4 for each range, and only while the
+At the target's size that [took gigabits](bug-statuses-of-late-ranks.md), so a status now has lower bounds, and the frame has a budget.
+Until then, the bytes on the LAN grew with the nodes, not the ranks. They are about 4 for each range, and only while the
 times are fragmented. With `attachment = "subset"` there is no trunk, and each rank gets its own copy. This removed the
 appointment of auditors, the withdrawal of heard times and the exact mode after a partial verdict.
 

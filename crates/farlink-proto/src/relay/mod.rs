@@ -107,6 +107,8 @@ pub struct RelayEngine {
     /// When this relay's batch job ends.
     end_time: Option<Time>,
     annotations: Vec<String>,
+    /// The last launch with another secret whose run name has no slot.
+    unknown_run_refusal: Option<(Time, String)>,
 }
 
 impl RelayEngine {
@@ -132,6 +134,7 @@ impl RelayEngine {
             routes: RouteTable::default(),
             end_time: None,
             annotations: Vec::new(),
+            unknown_run_refusal: None,
             context,
         }
     }

@@ -124,11 +124,7 @@ impl RelayEngine {
             startup: Startup::default(),
             join_wait_time: self.slot.membership.startup.get_wait_duration(now),
             last_wait: None,
-            last_mismatch: self
-                .slot
-                .last_mismatch
-                .as_ref()
-                .map(|(time, description)| (description.clone(), now - *time)),
+            last_mismatch: self.describe_last_refusal(now),
             runs: Vec::new(),
             run_names: Vec::new(),
             site_end: None,

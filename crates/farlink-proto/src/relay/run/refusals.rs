@@ -1,12 +1,15 @@
 //! The records of refused submissions. Without one, the outcome of the previous run would pass for theirs.
 
 use std::net::IpAddr;
+use std::time::Duration;
 
 use farlink_config::RunName;
 
 use crate::relay::RelayEngine;
 use crate::relay::run::launches::LaunchRecord;
+use crate::relay::run::slot_table::RETENTION_DURATION;
 use crate::wire::handshake::Client;
+use crate::wire::routed::RunKey;
 use crate::{Launch, OperatorRequest, Refusal, Time};
 
 /// What a client's hello says about its submission.
@@ -95,8 +98,17 @@ impl RelayEngine {
         });
         if let Some(name) = run_name.filter(|_| !has_slot) {
             let description = format!("a launch of run {name} from {address}, which has another secret");
-            self.slot.last_mismatch = Some((now, description));
+            self.unknown_run_refusal = Some((now, description));
         }
+    }
+
+    /// Returns [`RelayStatus::last_mismatch`](crate::RelayStatus::last_mismatch) of the selected slot.
+    pub(crate) fn describe_last_refusal(&self, now: Time) -> Option<(String, Duration)> {
+        // Where all runs have names, no rank is admitted to the slot without one, so this refusal must expire.
+        let is_current =
+            |(time, _): &&(Time, String)| self.slot.key == RunKey::UNNAMED && now - *time < RETENTION_DURATION;
+        let refusal = self.slot.last_mismatch.as_ref().or(self.unknown_run_refusal.as_ref().filter(is_current));
+        refusal.map(|(time, description)| (description.clone(), now - *time))
     }
 
     /// Shows operators a failed start of `rank`, which fails no submission of another site.

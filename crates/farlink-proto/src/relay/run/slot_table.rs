@@ -18,7 +18,7 @@ use crate::{Refusal, Time};
 /// The slots beyond `MAX_NAMED_RUN_COUNT` hold ended runs, and those that other relays have admitted at the same time.
 const MAX_NAMED_SLOT_COUNT: usize = 2 * MAX_NAMED_RUN_COUNT;
 /// The outcome of a named run is kept for this long, unless its slot is needed.
-const RETENTION_DURATION: Duration = Duration::from_mins(10);
+pub(super) const RETENTION_DURATION: Duration = Duration::from_mins(10);
 
 /// What a client needs of its slot.
 #[derive(Clone, Copy, PartialEq)]

@@ -36,3 +36,12 @@ fn query_leaves_no_slot_and_relays_do_not_keep_each_others_unused_slot() {
         assert_eq!(count_slots(&engines), [usize::from(seconds <= 600); 2], "after {seconds} s");
     }
 }
+
+#[test]
+fn notice_of_another_secret_creates_no_slot_and_is_shown_for_ten_minutes() {
+    let mut engine = RelayEngine::new(Time(0), Context::create_example().job, 0, 1);
+    engine.handle_secret_notice(Time(0), [192, 0, 2, 1].into(), Some(&"member".parse().unwrap()));
+    let [early, late] = [599, 601].map(|seconds| engine.get_status(Time(0) + Duration::from_secs(seconds)));
+    assert_eq!(early.last_mismatch.unwrap().0, "a launch of run member from 192.0.2.1, which has another secret");
+    assert_eq!((late.last_mismatch, late.run_names.len(), late.startup.early_exits.len()), (None, 1, 0));
+}

@@ -9,8 +9,10 @@ use farlink_config::{Attachment, Job};
 use crate::rank_times::RankTimes;
 use crate::time::Timestamp;
 use crate::wire::handshake::{Client, RankIdentity, encode_hello};
-use crate::wire::hop::{RankMessage, RelayMessage, RunReport, SlotReport, SlotReports, encode_hop_message};
-use crate::{ConnectionId, Engine, Frame, Lane, Network, RankSet, RelayEngine, Time};
+use crate::wire::hop::{
+    RankMessage, RelayMessage, RunReport, SlotReport, SlotReports, Subscription, encode_hop_message,
+};
+use crate::{ConnectionId, Engine, Frame, Lane, Network, RankSet, RelayEngine, RunLog, Time};
 
 const RANK_COUNTS: [u32; 2] = [1920, 15_360];
 const RELAY_COUNT: usize = 8;
@@ -43,7 +45,7 @@ fn attach_rank(engine: &mut RelayEngine, job: &Job, rank: u32) -> ConnectionId {
     connection
 }
 
-fn encode_heartbeat(now: Time) -> Frame {
+fn encode_heartbeat(now: Time, is_exact: bool) -> Frame {
     encode_hop_message(&RankMessage::Heartbeat {
         timestamp: Timestamp { sender_time: now, receiver_time: Some(now) },
         run_id: Some(RUN_ID),
@@ -51,7 +53,7 @@ fn encode_heartbeat(now: Time) -> Frame {
         run_log: Box::default(),
         totals: Box::default(),
         acknowledgment_ages: Box::default(),
-        subscription: Box::default(),
+        subscription: Box::new(Subscription { is_exact, ..Subscription::default() }),
         small_segment_peers: RankSet::default(),
     })
 }
@@ -64,7 +66,8 @@ struct Outcome {
 }
 
 /// Each report has a tenth of the other site's ranks, scattered. `silent_rank` is only in the first, which has all.
-fn run_relay(failure_timeout: Duration, duration: Duration, silent_rank: u32) -> Outcome {
+/// If any ranks have `closed`, all ranks ask for exact sets.
+fn run_relay(failure_timeout: Duration, duration: Duration, silent_rank: u32, closed: RankSet) -> Outcome {
     let job = create_job(failure_timeout);
     let mut engine = RelayEngine::new(START_TIME, job.clone(), 0, 1);
     let connections = Vec::from_iter((0..RANK_COUNTS[0]).map(|rank| attach_rank(&mut engine, &job, rank)));
@@ -79,13 +82,14 @@ fn run_relay(failure_timeout: Duration, duration: Duration, silent_rank: u32) ->
             };
             let heard: RankSet = job.sites[1].ranks.clone().filter(is_heard).collect();
             true_times.advance_times(&heard, now);
-            let runs = vec![RunReport { run_id: Some(RUN_ID), heard, ..RunReport::default() }];
+            let run_log = RunLog { closed: closed.clone(), ..RunLog::default() };
+            let runs = vec![RunReport { run_id: Some(RUN_ID), heard, run_log, ..RunReport::default() }];
             let unnamed = SlotReport { age: Duration::ZERO, contact: Default::default(), runs };
             engine.handle_slot_reports(now, RELAY_COUNT, Some(now), SlotReports { unnamed, named: Vec::new() });
         }
         for (rank, connection) in (0..).zip(&connections) {
             if (rank + step) % HEARTBEAT_STEP_COUNT == 0 {
-                engine.handle_input(now, *connection, 0, vec![encode_heartbeat(now)]);
+                engine.handle_input(now, *connection, 0, vec![encode_heartbeat(now, !closed.is_empty())]);
             }
             while let Some(frame) = engine.poll_frame(now, *connection) {
                 byte_count += frame.get_length();
@@ -104,7 +108,8 @@ fn run_relay(failure_timeout: Duration, duration: Duration, silent_rank: u32) ->
 #[test]
 fn statuses_beside_late_ranks_stay_below_half_a_gigabit_and_have_the_first_deadline() {
     let (failure_timeout, late_ranks) = (Job::new("test", "unused").failure_timeout, 1920..17_280);
-    let Outcome { known_times, true_times, rate } = run_relay(failure_timeout, Duration::from_secs(5), u32::MAX);
+    let Outcome { known_times, true_times, rate } =
+        run_relay(failure_timeout, Duration::from_secs(5), u32::MAX, RankSet::default());
     assert!(rate < 0.5e9, "the statuses take {rate:e} bits per second");
     let [known_time, true_time] = [known_times, true_times]
         .map(|times| times.iter_overlapping(late_ranks.clone()).map(|(_, time)| time).min().unwrap());
@@ -114,7 +119,15 @@ fn statuses_beside_late_ranks_stay_below_half_a_gigabit_and_have_the_first_deadl
 #[test]
 fn rank_tells_a_silent_rank_from_its_late_neighbors_before_the_failure_timeout() {
     let (failure_timeout, silent_rank) = (Duration::from_secs(4), 5000);
-    let Outcome { known_times, .. } = run_relay(failure_timeout, failure_timeout, silent_rank);
+    let Outcome { known_times, .. } = run_relay(failure_timeout, failure_timeout, silent_rank, RankSet::default());
     let oldest = known_times.iter_entries().filter(|(_, time)| *time <= START_TIME);
     assert_eq!(Vec::from_iter(oldest.flat_map(|(ranks, _)| ranks)), [silent_rank]);
+}
+
+/// Ranks with over 1,024 peers ask for exact sets. Correct: their statuses have the same bound.
+#[test]
+fn known_issue_statuses_to_ranks_with_many_peers_grow_with_fragmented_sets() {
+    let (failure_timeout, closed) = (Job::new("test", "unused").failure_timeout, (1920..17_280).step_by(2).collect());
+    let rate = run_relay(failure_timeout, Duration::from_secs(2), u32::MAX, closed).rate;
+    assert!(rate > 1e9, "the statuses take {rate:e} bits per second");
 }
