@@ -4,6 +4,7 @@
 
 use std::time::Duration;
 
+use farlink_config::BulkTransport;
 use farlink_scenario::{
     Event, EventKind, ExpectedOutcome, FailureCause, Fault, FaultRecord, History, LanEffect, LinkEffect, LinkKind,
     LinkScope, Measurements, Operation, Outcome, ProcessMemory, Promise, Report, Scenario, Target, check_history,
@@ -173,6 +174,19 @@ fn black_hole_that_passes_small_segments_justifies_no_error() {
     };
     fail_with_limit(1240).assert_violations(&[Promise::NoSpuriousErrors]);
     fail_with_limit(1239).assert_violations(&[]);
+}
+
+#[test]
+fn tolerated_loss_of_udp_packets_justifies_no_error() {
+    let scenario =
+        Scenario { expect: ExpectedOutcome::Either, bulk_transport: BulkTransport::Udp, ..Scenario::default() };
+    for (probability, expected) in [(0.2, Some(Promise::NoSpuriousErrors)), (0.21, None)] {
+        let fault = Fault::Link { scope: LinkScope::All, effect: LinkEffect::UdpLoss(probability) };
+        let result =
+            check_history(&scenario, &Recording::new().add_fault(fault, 1.0, None).add_failure(0, LINK, 25.0).0);
+        let violated = result.promise_results.iter().find(|promise_result| promise_result.violation_count > 0);
+        assert_eq!(violated.map(|promise_result| promise_result.promise), expected, "probability {probability}");
+    }
 }
 
 #[test]
@@ -448,11 +462,14 @@ fn default_relay_memory_grows_with_the_share_of_a_surviving_relay() {
     let one_kill = "fault = [{ action = 'kill', relay = 'a-1', at = '1s' }]";
     let two_kills =
         "fault = [{ action = 'kill', relay = 'a-1', at = '1s' }, { action = 'kill', relay = 'a-2', at = '1s' }]";
+    let other_faults = "fault = [{ action = 'pause', rank = 0, at = '1s', duration = '1s', period = '2s', repeat = 3 },
+                  { action = 'loss', probability = 0.01, at = '1s' }]";
     for (settings, expected_limit) in [
         (("", 4, "25 Gbps"), 256 << 20),
         (("", 2, "25 Gbps"), 913_435_450),
         (("", 4, "100 Gbps"), 1_288_435_450),
         ((one_kill, 4, "100 Gbps"), 1_288_435_450),
+        ((other_faults, 4, "100 Gbps"), 1_288_435_450),
         ((two_kills, 4, "100 Gbps"), 2_038_435_450),
         (("", 1, "200 Gbps"), 4 << 30),
         (("relay_memory = '64 MiB'", 4, "100 Gbps"), 64 << 20),

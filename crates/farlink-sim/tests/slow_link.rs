@@ -93,7 +93,8 @@ fn idle_ranks_do_not_slow_the_small_messages_of_one_pair_on_a_slow_link() {
         durations[durations.len() / 2]
     };
     let [alone_duration, shared_duration] = [1, 16].map(measure_median_duration);
-    // A ratio of the two would count a gain of the lone pair as a failure.
+    assert!(shared_duration < alone_duration * 3 / 2, "{shared_duration:?} against {alone_duration:?}");
+    // The ratio alone would accept a slowdown of both.
     assert!(alone_duration < Duration::from_millis(2100), "{alone_duration:?}");
     assert!(shared_duration < Duration::from_millis(3080), "{shared_duration:?} against {alone_duration:?}");
 }

@@ -185,6 +185,7 @@ fn classify_fault(record: &FaultRecord, scenario: &Scenario, relay_sites: &[usiz
                 _ if !is_forward && !scope.contains_path(relay_sites, path[1], path[0]) => Effect::None,
                 LinkEffect::Cut => Effect::CertainOutage,
                 LinkEffect::ForgetConnections => Effect::PossibleOutage,
+                LinkEffect::UdpLoss(probability) if probability <= MAX_TOLERATED_PROBABILITY => Effect::None,
                 LinkEffect::DropUdp | LinkEffect::UdpLoss(_) if scenario.bulk_transport == BulkTransport::Udp => {
                     Effect::PossibleStall
                 }

@@ -19,6 +19,7 @@ use self::operations::{Record, Records};
 use self::outages::Outages;
 pub use self::stalls::compute_stall_deadline;
 use crate::fault::Fault;
+use crate::fault_entry::Action;
 use crate::history::{FaultRecord, History, Operation, Outcome};
 use crate::report::{CheckResult, Promise, PromiseResult, Violation};
 use crate::scenario::{ExpectedOutcome, Link, Scenario};
@@ -44,8 +45,12 @@ impl Scenario {
 
     /// Returns `relay_memory`, or the most that its default may be on the scenario's links.
     pub fn compute_relay_memory(&self) -> u64 {
-        // A relay is sized for the failure of one sibling, and each further fault may remove another.
-        let fault_count: usize = self.faults.iter().map(|fault| fault.repeat.map_or(1, |count| count as usize)).sum();
+        // A relay is sized for the failure of one sibling, and each further fault of a relay, or cut, may remove another.
+        let relay_faults = self
+            .faults
+            .iter()
+            .filter(|fault| fault.relay.is_some() || fault.gateway.is_some() || fault.action == Action::Cut);
+        let fault_count: usize = relay_faults.map(|fault| fault.repeat.map_or(1, |count| count as usize)).sum();
         let relay_count = self.sites.iter().map(|site| site.relays).min().unwrap_or(1);
         let survivor_count = relay_count.saturating_sub(fault_count.max(1)).max(1);
         let bytes_in_flight = self.compute_bytes_in_flight() * (self.sites.len() - 1) as f64 / survivor_count as f64;

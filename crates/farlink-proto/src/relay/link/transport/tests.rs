@@ -65,3 +65,22 @@ fn one_fast_stream_shows_spare_streams_until_it_is_old_or_packets_are_lost() {
     (0..70).for_each(|_| transport.sample_streams(Time(0), &mut context, &mut estimate, &mut []));
     assert!(!transport.has_spare_streams(100, 1e9));
 }
+
+#[test]
+fn udp_traffic_in_either_direction_selects_the_quic_windows() {
+    let has_udp_traffic = |setting, input_age: Option<Duration>| {
+        let mut context = Context::create_example();
+        std::sync::Arc::make_mut(&mut context.job).bulk_transport = setting;
+        let (mut estimate, mut transport) = (LinkEstimate::new(&context, 1), LinkTransport::new(&context, 1));
+        if input_age.is_some() {
+            transport.record_udp_input(Time(0));
+        }
+        let now = Time(0) + input_age.unwrap_or(UPDATE_INTERVAL);
+        transport.update_protocol(now, &mut context, &mut estimate, &mut [Peer::new(2)], false, || 0);
+        estimate.has_udp_traffic()
+    };
+    assert!(has_udp_traffic(BulkTransport::Udp, None));
+    assert!(!has_udp_traffic(BulkTransport::Auto, None));
+    assert!(has_udp_traffic(BulkTransport::Auto, Some(UDP_INPUT_HOLD_DURATION / 2)));
+    assert!(!has_udp_traffic(BulkTransport::Auto, Some(UDP_INPUT_HOLD_DURATION)));
+}
