@@ -132,6 +132,17 @@ fn expect_early_error(text: &str, symptom: &str) {
     assert!((0..400).into_par_iter().any(has_early_error));
 }
 
+/// Bounds the known issue below, which would also pass if every seed failed.
+#[test]
+fn at_most_one_seed_in_eight_fails_across_a_gap_of_one_second() {
+    const SEED_COUNT: u64 = 96;
+    let scenario = Scenario::parse(&create_two_stalls(1)).unwrap();
+    let has_failed =
+        |seed: &u64| !simulate_scenario(&Scenario { seed: *seed, ..scenario.clone() }).unwrap().check.has_passed();
+    let failed_seeds: Vec<u64> = (0..SEED_COUNT).into_par_iter().filter(has_failed).collect();
+    assert!(failed_seeds.len() as u64 <= SEED_COUNT / 8, "{failed_seeds:?}");
+}
+
 /// Correct: both stalls only delay. About one seed in 16 has the error.
 #[test]
 fn known_issue_stalls_of_many_pairs_add_up_across_a_gap_of_one_second() {
