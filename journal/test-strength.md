@@ -11,3 +11,5 @@ recorded reason.
 | The test with `cancelled_probe.c` was deleted | Kept. It made `PMPI_Iprobe` return a stray flag, and asserted that Farlink had called it. Farlink no longer probes natively on a communicator that spans sites, so the test could only fail |
 | `ranks_of_a_large_site_keep_their_connections_to_late_relays` lost its lower bound of one replaced connection | Kept. That bound only showed that the pause had hit the job, and depended on the phase of a heartbeat. The test now asserts the pause's delay directly |
 | The cited campaign at the default `T` had shrunk from 3,100 runs of 31 families to 200 of two | Repeated for all families: see [the guarantees](../docs/guarantees.md#known-deviations) |
+
+[A later review](test-strength-review.md) covers the changes after 0354fd4.
