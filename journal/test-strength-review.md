@@ -1,6 +1,6 @@
 # An independent review of changed tests
 
-An independent, model-run review read the tests, checker rules and CI settings that changed between 0354fd4 and 24ce8a3f, as listed below. It wrote none of those changes.
+An independent, model-run review read the tests, checker rules and CI settings that changed between 0354fd4 and 9e0df76c, as listed below. It wrote none of those changes.
 The verdicts come from reading, except where a row gives a measurement. [An earlier review](test-strength.md) covers the time before 0354fd4.
 
 *As strict* means that no wrong behavior was found that failed before and passes now. *Weaker* names one. *Restored* rows were weaker until this review, or the named commit.
@@ -17,7 +17,7 @@ The new cases for the memory limit, UDP loss and the QUIC windows failed with th
 | 2fc772a4 | `full_quic_windows_leave_room_for_the_grants_and_the_process` | Restored | Its 3/4 of the memory counts sockets twice, and implies the earlier 5/8 for the earlier inputs. But it set `has_udp_traffic` itself, where the old test sent frames. `udp_traffic_in_either_direction_selects_the_quic_windows` now covers that flag. Only the call of `record_udp_input` has no unit test |
 | bed732c9 | `scenarios/transport-change.toml` | Restored by 73b5ef42 | The file is the same as before bed732c9 |
 | 9ecf1e0d | A death in the native creation | Restored by 73b5ef42 | The earlier timing is back as a second test. It accepts both legal outcomes, and ties the count of checkpoints to each. The first test still requires a stranded rank |
-| 1ca18353 | The MPI test of overtaking | **Weaker** at 24ce8a3f | A starvation or lost message that needs 3,000 fields at 1 Gbps passes. Needs a second test with those and the default `failure_timeout` |
+| 1ca18353 | The MPI test of overtaking | **Weaker** at 9e0df76c | A starvation or lost message that needs 3,000 fields at 1 Gbps passes. Needs a second test with those and the default `failure_timeout` |
 | e4e4876e | `exchange_of_all_pairs_that_saturates_the_network_is_no_failure` | **Weaker** | Its body is the same, but 8 slots removed the overload under which it had found a false failure, whose cause is not traced. Needs a variant with its own competing load |
 | 207755f9 | `resubmission_beside_the_survivors_of_an_mpi_site` | **Weaker** in one case | No real process starts between the kill and its report any more, so a hang in that race passes. `labels::*` has each order separately. Needs a variant that accepts a named failure or a join, and no hang |
 | e47c266d, daf66b5c, 6b5758a5 | Labels in tests that restart a rank during the join | **Weaker** in one case | The outcome without a label changed on purpose, and `labels::*` tests it. But no simulated seed restarts a rank during the join without one. Needs such seeds with `expect = "either"` |
@@ -39,3 +39,4 @@ The new cases for the memory limit, UDP loss and the QUIC windows failed with th
 | 65fbe1a2 | `late_answers_do_not_multiply_the_probes` | **Weaker** | For answers that are more than 0.5 s late, the limit rose from 30 more probes to five times the idle count. That factor had been the threshold of the known issue that c236d211 fixed. Up to five times the load during an overload passes. It is [the design's cost](bounded-failure-detector.md), so a restoration needs a change of the detector |
 | 65fbe1a2 | The detector's other tests | As strict | The deadlines are unchanged, one known issue became a regression test, and a real socket test bounds the dials. The simulation's postponed dials affected only the release of sockets, and went with that parameter |
 | eb66a9b8 to 99db75b8 | Route tests, `verify`, `status` | As strict | They recognize the test frame by its new length or type, and use complete samples. No limit changed |
+| b72439bb | `interrupt_transfer` of the native channel | **Weaker** in one case | A script now delays the report of a death by 1 s, which a new test needs. The kill in `direct_receive_returns_no_error_although_the_handler_has_changed` shares it, so an error that only a prompt report causes passes. Needs the delay as a parameter. The new `direct_transfer_that_the_library_never_completes_fails_the_job` also accepts a success, so a run may not reach its timer |
