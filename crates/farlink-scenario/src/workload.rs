@@ -52,6 +52,11 @@ pub struct Workload {
     /// The size of a control message.
     #[serde(serialize_with = "serialize_size")]
     pub control_bytes: ByteSize,
+    /// If present, each burst draws its size log-uniformly from `control_bytes` up to this one.
+    #[serde(serialize_with = "serialize_optional_size")]
+    pub max_control_bytes: Option<ByteSize>,
+    /// Control messages leave in bursts of one pair at one time, whose counts are drawn log-uniformly up to this one.
+    pub max_control_burst: u32,
     /// The number of messages between ranks of the same site, for each site and exchange.
     pub local_messages: u32,
     /// The size of a site-local message.
@@ -78,6 +83,8 @@ impl Default for Workload {
             delay: Duration::from_secs(1),
             control_messages: 2000,
             control_bytes: ByteSize::b(64),
+            max_control_bytes: None,
+            max_control_burst: 1,
             local_messages: 0,
             local_bytes: ByteSize::kib(4),
             idle: Duration::ZERO,

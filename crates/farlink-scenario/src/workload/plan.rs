@@ -137,6 +137,13 @@ pub(crate) fn validate_workload(workload: &Workload, site_count: u64) -> Result<
         (workload.bytes.as_u64() <= 1 << 40, "bytes", "at most 1 TiB"),
         (workload.get_return_bytes() <= workload.bytes.as_u64(), "return_bytes", "at most `bytes`"),
         (is_small_size(workload.control_bytes.as_u64()), "control_bytes", small_size),
+        (workload.max_control_bytes.is_none_or(|size| is_small_size(size.as_u64())), "max_control_bytes", small_size),
+        (
+            workload.max_control_bytes.is_none_or(|size| size >= workload.control_bytes),
+            "max_control_bytes",
+            "at least `control_bytes`",
+        ),
+        (workload.max_control_burst > 0, "max_control_burst", "at least 1"),
         (is_small_size(workload.local_bytes.as_u64()), "local_bytes", small_size),
         (workload.delay <= one_day, "delay", "at most 24h"),
         (workload.idle <= one_day, "idle", "at most 24h"),
@@ -306,12 +313,38 @@ impl PlanBuilder<'_> {
         offsets
     }
 
-    /// Every second message follows a bulk pair, chosen in proportion to its bytes; the others use any pair.
+    /// Draws a number from `min` to `max` with a uniform logarithm. A single candidate consumes no random number.
+    fn draw_log_uniform(&mut self, min: u64, max: u64) -> u64 {
+        if min == max {
+            return min;
+        }
+        // Integer arithmetic gives every machine the same plan.
+        let octave = self.rng.random_range(min.ilog2()..=max.ilog2());
+        self.rng.random_range(min.max(1 << octave)..=max.min((2 << octave) - 1))
+    }
+
+    /// Returns the message count and the message length of each burst of control messages.
+    fn draw_control_bursts(&mut self) -> Vec<(u64, u64)> {
+        let Workload { control_messages, control_bytes, max_control_bytes, max_control_burst, .. } = *self.workload;
+        let [min_values, max_values] =
+            [control_bytes, max_control_bytes.unwrap_or(control_bytes)].map(|size| size.as_u64() / VALUE_BYTES);
+        let (mut bursts, mut remaining_count) = (Vec::new(), u64::from(control_messages));
+        while remaining_count > 0 {
+            let count = self.draw_log_uniform(1, max_control_burst.into()).min(remaining_count);
+            bursts.push((count, self.draw_log_uniform(min_values, max_values) * VALUE_BYTES));
+            remaining_count -= count;
+        }
+        bursts
+    }
+
+    /// Every second burst follows a bulk pair, chosen in proportion to its bytes; the others use any pair.
     fn add_control_messages(&mut self, source_site: usize, destination_site: usize, first_bulk_index: usize) {
         let bulk_indexes = first_bulk_index..self.messages.len();
         let bulk_pairs: FxHashSet<_> =
             self.messages[bulk_indexes.clone()].iter().map(|bulk| (bulk.source, bulk.destination)).collect();
-        for (index, send_offset) in self.draw_send_offsets(self.workload.control_messages).into_iter().enumerate() {
+        let bursts = self.draw_control_bursts();
+        let send_offsets = self.draw_send_offsets(bursts.len() as u32);
+        for (index, ((count, length), send_offset)) in bursts.into_iter().zip(send_offsets).enumerate() {
             let pair = match &self.messages[bulk_indexes.clone()] {
                 bulk @ [.., last] if index.is_multiple_of(2) => {
                     let end = last.first_value_index + last.length / VALUE_BYTES;
@@ -321,10 +354,11 @@ impl PlanBuilder<'_> {
                 }
                 _ => (self.draw_rank(source_site), self.draw_rank(destination_site)),
             };
-            let message =
-                self.add_message(MessageKind::Control, source_site, pair, self.workload.control_bytes.as_u64());
-            message.send_offset = send_offset;
-            message.shares_bulk_pair = bulk_pairs.contains(&pair);
+            for _ in 0..count {
+                let message = self.add_message(MessageKind::Control, source_site, pair, length);
+                message.send_offset = send_offset;
+                message.shares_bulk_pair = bulk_pairs.contains(&pair);
+            }
         }
     }
 

@@ -137,6 +137,15 @@ struct WorkloadArguments {
     /// Control messages in one exchange, each way
     #[arg(long, value_name = "N", default_value_t = Workload::default().control_messages)]
     control_messages: u32,
+    /// The size of a control message, a multiple of 8 B
+    #[arg(long, value_name = "SIZE", default_value = "64B", value_parser = parse_size)]
+    control_bytes: u64,
+    /// Draw the size of each burst's control messages from --control-bytes up to this one
+    #[arg(long, value_name = "SIZE", value_parser = parse_size)]
+    max_control_bytes: Option<u64>,
+    /// Send control messages in bursts of one pair, with drawn counts of up to this many
+    #[arg(long, value_name = "N", default_value_t = Workload::default().max_control_burst)]
+    max_control_burst: u32,
     /// Messages within each site in one exchange
     #[arg(long, value_name = "N", default_value_t = Workload::default().local_messages)]
     local_messages: u32,
@@ -290,6 +299,9 @@ impl Arguments {
             shape: workload.shape,
             delay: workload.delay,
             control_messages: workload.control_messages,
+            control_bytes: ByteSize::b(workload.control_bytes),
+            max_control_bytes: workload.max_control_bytes.map(ByteSize::b),
+            max_control_burst: workload.max_control_burst,
             local_messages: workload.local_messages,
             idle: workload.idle,
             fields: workload.fields.clone(),
