@@ -4,6 +4,7 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::mpsc::{Receiver, Sender, channel};
+use std::task::Poll;
 use std::time::Instant;
 
 use farlink_config::{ConfigError, Job};
@@ -15,7 +16,7 @@ use parking_lot::Mutex;
 
 use crate::activity::ActivityThread;
 use crate::run_record::{RunRecorder, RunStage};
-use crate::{Completion, JoinOptions, Request, StartError, WideAreaEndpoint};
+use crate::{Completion, JoinOptions, ProbeResult, Request, StartError, WideAreaEndpoint};
 use farlink_local::{Listeners, LocalEndpoint};
 use farlink_runtime_core::Notifier;
 use farlink_runtime_core::Path;
@@ -230,7 +231,7 @@ impl Endpoint {
         let (pattern, group) = (&receive.pattern, receive.group.as_deref());
         // After an error of the wide area, a site-local message still matches.
         if self.select_paths(pattern, group) != (true, true)
-            || !matches!(self.wide_area.probe_message(pattern, group), Ok(Some(_)))
+            || !matches!(self.wide_area.probe_message(pattern, group), Ok(Poll::Ready(Some(_))))
         {
             return self.post_receive(receive);
         }
@@ -285,9 +286,16 @@ impl Endpoint {
 
     /// Completes an unmatched receive with [`Error::Cancelled`]. Any other operation continues.
     pub fn cancel_receive(&self, request: &Request) {
-        self.wide_area.wait_for_overtaken_messages(request);
         self.local.cancel_receive(request);
         self.wide_area.cancel_receive(request);
+    }
+
+    /// Like [`cancel_receive`](Self::cancel_receive), for a program that reads the outcome. A receive that may match a
+    /// predecessor of a message that the program has seen completes only once that is decided. The call never waits.
+    pub fn request_cancellation(&self, request: &Request) {
+        if !self.wide_area.request_cancellation(request) {
+            self.local.cancel_receive(request);
+        }
     }
 
     /// Returns [`Error::PeerFinalized`] for an unmatched wildcard receive that nothing but a future send of this rank to
@@ -303,23 +311,47 @@ impl Endpoint {
         request.is_exhausted() && self.local.fail_stalled_receive(request)
     }
 
-    /// Returns the envelope of a message that a receive with these parameters could match now.
-    pub fn probe_message(&self, pattern: &Pattern, group: Option<&RankSet>) -> Result<Option<Envelope>, Error> {
+    /// Returns the envelope of a message that a receive with these parameters could match now. It never waits.
+    pub fn poll_probe(&self, pattern: &Pattern, group: Option<&RankSet>) -> ProbeResult<Envelope> {
         let (uses_local, uses_wide_area) = self.select_paths(pattern, group);
         if uses_local && let Some((envelope, _)) = self.local.probe_message(pattern, group, false)? {
-            return Ok(Some(envelope));
+            return Ok(Poll::Ready(Some(envelope)));
         }
-        if uses_wide_area { self.wide_area.probe_message(pattern, group) } else { Ok(None) }
+        if uses_wide_area { self.wide_area.probe_message(pattern, group) } else { Ok(Poll::Ready(None)) }
+    }
+
+    /// Like [`poll_probe`](Self::poll_probe), but removes the message from matching.
+    pub fn poll_claim(&self, pattern: &Pattern, group: Option<&RankSet>) -> ProbeResult<ClaimedMessage> {
+        let (uses_local, uses_wide_area) = self.select_paths(pattern, group);
+        if uses_local && let Some((envelope, sequence)) = self.local.probe_message(pattern, group, true)? {
+            return Ok(Poll::Ready(Some(ClaimedMessage(Claim::Local { envelope, sequence }))));
+        }
+        let message = if uses_wide_area { self.wide_area.claim_message(pattern, group)? } else { Poll::Ready(None) };
+        Ok(message.map(|message| message.map(ClaimedMessage::from)))
+    }
+
+    /// Repeats [`poll_probe`](Self::poll_probe) while it is pending. A site-local message that matches ends the wait.
+    pub fn probe_message(&self, pattern: &Pattern, group: Option<&RankSet>) -> Result<Option<Envelope>, Error> {
+        self.wait_for_probe(|| self.poll_probe(pattern, group))
     }
 
     /// Like [`probe_message`](Self::probe_message), but removes the message from matching.
     pub fn claim_message(&self, pattern: &Pattern, group: Option<&RankSet>) -> Result<Option<ClaimedMessage>, Error> {
-        let (uses_local, uses_wide_area) = self.select_paths(pattern, group);
-        if uses_local && let Some((envelope, sequence)) = self.local.probe_message(pattern, group, true)? {
-            return Ok(Some(ClaimedMessage(Claim::Local { envelope, sequence })));
+        self.wait_for_probe(|| self.poll_claim(pattern, group))
+    }
+
+    fn wait_for_probe<T>(&self, poll: impl Fn() -> ProbeResult<T>) -> Result<Option<T>, Error> {
+        let mut result = poll();
+        loop {
+            if let Poll::Ready(found) = result? {
+                return Ok(found);
+            }
+            result = Ok(Poll::Pending);
+            self.wait_until(None, || {
+                result = poll();
+                !matches!(result, Ok(Poll::Pending))
+            });
         }
-        let message = if uses_wide_area { self.wide_area.claim_message(pattern, group)? } else { None };
-        Ok(message.map(ClaimedMessage::from))
     }
 
     /// Receives a claimed message. After [`Error::Truncated`] the claim is still valid.

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::sync::atomic::{AtomicU64, Ordering};
+use std::task::Poll;
 use std::time::{Duration, Instant};
 
 use farlink_proto::{Error, Pattern};
@@ -10,6 +11,10 @@ use parking_lot::Mutex;
 /// The engine demands messages from senders without credit for the patterns that were probed since its last credit
 /// timer, so a probe must reach it several times in that timer's period.
 const LIFETIME: Duration = Duration::from_millis(50);
+
+/// The result of one attempt of a probe. It is pending if no message matches, but a predecessor of a message that the
+/// program has seen is still on its way and may.
+pub type ProbeResult<T> = Result<Poll<Option<T>>, Error>;
 
 #[derive(Default)]
 struct Misses {
@@ -37,17 +42,17 @@ impl ProbeCache {
         &self,
         now: Instant,
         pattern: &Pattern,
-        probe: impl FnOnce() -> Result<Option<T>, Error>,
-    ) -> Result<Option<T>, Error> {
+        probe: impl FnOnce() -> ProbeResult<T>,
+    ) -> ProbeResult<T> {
         let epoch = self.epoch.load(Ordering::Acquire);
         let is_valid = |misses: &Misses| misses.epoch == epoch && misses.expiry.is_some_and(|expiry| now < expiry);
         let misses = self.misses.lock();
         if is_valid(&misses) && misses.patterns.contains(pattern) {
-            return Ok(None);
+            return Ok(Poll::Ready(None));
         }
         drop(misses);
         let found = probe()?;
-        if found.is_none() {
+        if matches!(found, Poll::Ready(None)) {
             let mut misses = self.misses.lock();
             if !is_valid(&misses) {
                 *misses = Misses { patterns: BTreeSet::new(), epoch, expiry: Some(now + LIFETIME) };
@@ -66,15 +71,13 @@ mod tests {
     fn miss_is_repeated_until_a_change_or_its_expiry() {
         let (cache, start) = (ProbeCache::default(), Instant::now());
         let probe = |now, tag, found: Option<()>| {
-            cache.run_probe(now, &Pattern { source: None, context: 0, tag: Some(tag) }, || Ok(found)).unwrap()
+            let pattern = Pattern { source: None, context: 0, tag: Some(tag) };
+            cache.run_probe(now, &pattern, || Ok(Poll::Ready(found))) == Ok(Poll::Ready(Some(())))
         };
-        assert_eq!(
-            [probe(start, 0, None), probe(start, 0, Some(())), probe(start, 1, Some(()))],
-            [None, None, Some(())]
-        );
-        assert_eq!(probe(start + LIFETIME, 0, Some(())), Some(()));
+        assert_eq!([probe(start, 0, None), probe(start, 0, Some(())), probe(start, 1, Some(()))], [false, false, true]);
+        assert!(probe(start + LIFETIME, 0, Some(())));
         cache.invalidate_misses();
-        assert_eq!(probe(start, 0, Some(())), Some(()));
+        assert!(probe(start, 0, Some(())));
     }
 
     #[test]
@@ -83,8 +86,9 @@ mod tests {
             (ProbeCache::default(), Instant::now(), Pattern { source: None, context: 0, tag: None });
         let miss = cache.run_probe(now, &pattern, || {
             cache.invalidate_misses();
-            Ok(None::<()>)
+            Ok(Poll::Ready(None::<()>))
         });
-        assert_eq!([miss, cache.run_probe(now, &pattern, || Ok(Some(())))], [Ok(None), Ok(Some(()))]);
+        let hit = cache.run_probe(now, &pattern, || Ok(Poll::Ready(Some(()))));
+        assert_eq!([miss, hit], [Ok(Poll::Ready(None)), Ok(Poll::Ready(Some(())))]);
     }
 }

@@ -3,6 +3,7 @@
 use std::cell::LazyCell;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
+use std::task::Poll;
 use std::time::{Duration, Instant};
 use std::vec::Drain;
 
@@ -18,7 +19,7 @@ use parking_lot::{MappedMutexGuard, Mutex};
 
 use crate::encoder::EncoderThread;
 use crate::post_queue::{MAX_ENTRY_COUNT, PostQueue, Producer};
-use crate::probe_cache::ProbeCache;
+use crate::probe_cache::{ProbeCache, ProbeResult};
 use crate::{JoinOptions, StartError};
 use farlink_local::{FailureReporter, RelayAnswers, RelayLookup, StallHandler};
 use farlink_runtime_core::Notifier;
@@ -442,13 +443,13 @@ impl WideAreaEndpoint {
         }
     }
 
-    /// Returns the envelope that a receive with these parameters would match now.
-    pub fn probe_message(&self, pattern: &Pattern, group: Option<&RankSet>) -> Result<Option<Envelope>, Error> {
+    /// Returns the envelope that a receive with these parameters would match now. It never waits.
+    pub fn probe_message(&self, pattern: &Pattern, group: Option<&RankSet>) -> ProbeResult<Envelope> {
         self.run_probe(pattern, |engine| engine.probe_message(pattern, group))
     }
 
     /// Like [`probe_message`](Self::probe_message), but removes the message from matching.
-    pub fn claim_message(&self, pattern: &Pattern, group: Option<&RankSet>) -> Result<Option<ClaimedMessage>, Error> {
+    pub fn claim_message(&self, pattern: &Pattern, group: Option<&RankSet>) -> ProbeResult<ClaimedMessage> {
         self.run_probe(pattern, |engine| engine.claim_message(pattern, group))
     }
 
@@ -545,29 +546,11 @@ impl WideAreaEndpoint {
         self.driver.shut_down(EXIT_TIMEOUT);
     }
 
-    /// Waits until the receive has been offered every message that precedes one that the program has seen.
-    pub(crate) fn wait_for_overtaken_messages(&self, request: &Request) {
+    /// See [`RankEngine::request_cancellation`].
+    pub(crate) fn request_cancellation(&self, request: &Request) -> bool {
         self.flush_posts();
-        let Some(id) = request.get_receive_id(Path::WideArea) else { return };
-        self.wait_for_result(|engine| {
-            let pattern = engine.get_pattern(OperationId(id));
-            pattern.is_none_or(|pattern| !engine.request_overtaken_messages(&pattern)).then_some(())
-        })
-    }
-
-    /// Calls `attempt` at once, and after each event until it has a result.
-    fn wait_for_result<T>(&self, attempt: impl Fn(&mut RankEngine) -> Option<T>) -> T {
-        let run_attempt = || self.with_engine(|engine, _| attempt(engine));
-        let mut result = run_attempt();
-        while result.is_none() {
-            // The wait lasts as long as an outage.
-            farlink_runtime_core::deferral::allow_signals(|| ());
-            self.shared.notifier.sleep_until(Some(Instant::now() + Duration::from_millis(100)), || {
-                result = run_attempt();
-                result.is_some()
-            });
-        }
-        result.expect("the wait has no deadline")
+        let id = request.get_receive_id(Path::WideArea);
+        id.is_some_and(|id| self.with_engine(|engine, _| engine.request_cancellation(OperationId(id))))
     }
 
     /// Runs `operation` on an engine that has every operation that was posted before.
@@ -583,11 +566,12 @@ impl WideAreaEndpoint {
         &self,
         pattern: &Pattern,
         probe: impl Fn(&mut RankEngine) -> Result<Option<T>, Error>,
-    ) -> Result<Option<T>, Error> {
+    ) -> ProbeResult<T> {
         let probe = || {
-            self.wait_for_result(|engine| {
-                let result = probe(engine);
-                (!matches!(result, Ok(None)) || !engine.request_overtaken_messages(pattern)).then_some(result)
+            self.with_engine(|engine, _| {
+                let found = probe(engine)?;
+                let is_pending = found.is_none() && engine.request_overtaken_messages(pattern);
+                Ok(if is_pending { Poll::Pending } else { Poll::Ready(found) })
             })
         };
         // After a declared failure, the result also depends on the probe's group.

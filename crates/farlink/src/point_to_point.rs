@@ -264,7 +264,8 @@ impl Communicator {
         result.expect("the wait has no deadline")
     }
 
-    /// Like [`probe_message`](Self::probe_message), but returns `None` at once if there is no such message.
+    /// Like [`probe_message`](Self::probe_message), but returns `None` if there is no such message. It waits only
+    /// for the envelopes that a received message has overtaken, if it may select one of them.
     #[doc(alias = "iprobe")]
     pub fn find_message(&self, source: impl Into<Source>, tag: impl Into<Tag>) -> Result<Option<Status>> {
         let (pattern, group) = self.create_pattern(source.into(), tag.into())?;

@@ -82,15 +82,16 @@ impl<B> Request<B> {
     }
 
     /// Completes a receive with [`Error::Cancelled`](crate::Error), unless it has matched. A send continues.
+    /// It never waits, and the receive may still match while the predecessors of a received message are on their way.
     pub fn cancel_receive(&self) {
-        self.communicator.get_endpoint().cancel_receive(&self.operation);
+        self.communicator.get_endpoint().request_cancellation(&self.operation);
     }
 }
 
 impl<B> Drop for Request<B> {
     fn drop(&mut self) {
         if self.cancels_on_drop && !self.operation.is_complete() {
-            self.cancel_receive();
+            self.communicator.get_endpoint().cancel_receive(&self.operation);
         }
     }
 }

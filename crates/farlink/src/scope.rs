@@ -10,12 +10,13 @@ use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
 use std::ptr::NonNull;
 use std::sync::Arc;
 
-use farlink_proto::{SendBuffer, SendMode};
+use farlink_proto::{Envelope, ReceiveBuffer, SendBuffer, SendMode};
 use farlink_runtime::CompletionQueue;
 use parking_lot::Mutex;
 
+use crate::assembler::Assembler;
 use crate::element::pack_range;
-use crate::point_to_point::{SliceBuffer, StatusCheck, recover_slice};
+use crate::point_to_point::StatusCheck;
 use crate::tracking::{WAIT, track_wait};
 use crate::unwind::abort_on_panic;
 use crate::{Communicator, Element, Request, Result, Source, Status, Tag};
@@ -52,8 +53,8 @@ use crate::{Communicator, Element, Request, Result, Source, Status, Tag};
 ///
 /// The error of `body`, or else that of the first failed operation whose request `body` did not wait for.
 ///
-/// After an error or a panic, the scope does not wait for its peers: unmatched receives are cancelled, and
-/// unfinished sends continue from a copy of their buffer.
+/// After an error or a panic, the scope does not wait for its peers: unmatched receives are cancelled, matched ones
+/// discard the rest of their message, and unfinished sends continue from a copy of their buffer.
 #[doc(alias = "scope")]
 pub fn open_scope<'env, R>(body: impl for<'scope> FnOnce(&'scope Scope<'scope, 'env>) -> Result<R>) -> Result<R> {
     let scope = Scope { operations: Mutex::default(), lifetimes: PhantomData };
@@ -75,8 +76,7 @@ pub struct Scope<'scope, 'env: 'scope> {
 struct ScopedOperation {
     communicator: Communicator,
     request: farlink_runtime::Request,
-    /// The buffer of a send.
-    source: Option<Arc<dyn Detach>>,
+    buffer: Arc<dyn Detach>,
     check_status: StatusCheck,
 }
 
@@ -110,12 +110,16 @@ impl<'scope> Scope<'scope, '_> {
         buffer: &'scope mut [T],
     ) -> Result<Request<&'scope mut [T]>> {
         let (source, tag) = (source.into(), tag.into());
-        let buffer = Box::new(SliceBuffer::new(BorrowedSlice(NonNull::from(buffer))));
-        let post = || communicator.post_receive(source, tag, buffer);
-        let request = self.add_operation(communicator, None, Status::check_primitives::<T>, post)?;
+        let capacity = (buffer.len() * T::PACKED_SIZE) as u64;
+        let slice = Arc::new(Mutex::new(Some(BorrowedSlice(NonNull::from(buffer)))));
+        let buffer = ScopedReceiveBuffer { slice: slice.clone(), capacity, assembler: Assembler::new(0) };
+        let post = || communicator.post_receive(source, tag, Box::new(buffer));
+        let request = self.add_operation(communicator, slice, Status::check_primitives::<T>, post)?;
         Ok(Request::new(communicator, request, Status::check_primitives::<T>, |buffer: Box<dyn Any + Send>| {
-            // SAFETY: the pointer came from a `&'scope mut [T]`, and the endpoint has returned its only copy.
-            unsafe { recover_slice::<BorrowedSlice<T>>(buffer).0.as_mut() }
+            let buffer = buffer.downcast::<ScopedReceiveBuffer<T>>().expect("the endpoint returns the posted buffer");
+            let mut slice = buffer.slice.lock().take().expect("the scope has not ended");
+            // SAFETY: the pointer came from a `&'scope mut [T]`, and this is its only copy.
+            unsafe { slice.0.as_mut() }
         }))
     }
 
@@ -130,7 +134,7 @@ impl<'scope> Scope<'scope, '_> {
         let source = Arc::new(Mutex::new(SendSource::Borrowed(BorrowedSlice(NonNull::from(values)))));
         let buffer = ScopedSendBuffer { source: source.clone(), length: (values.len() * T::PACKED_SIZE) as u64 };
         let post = || communicator.post_send::<T>(destination, tag, mode, Box::new(buffer));
-        let request = self.add_operation(communicator, Some(source), Ok, post)?;
+        let request = self.add_operation(communicator, source, Ok, post)?;
         Ok(Request::new(communicator, request, Ok, |buffer: Box<dyn Any + Send>| {
             let buffer = buffer.downcast::<ScopedSendBuffer<T>>().expect("the endpoint returns the posted buffer");
             let SendSource::Borrowed(slice) = &*buffer.source.lock() else { unreachable!("the scope has not ended") };
@@ -143,7 +147,7 @@ impl<'scope> Scope<'scope, '_> {
     fn add_operation(
         &self,
         communicator: &Communicator,
-        source: Option<Arc<dyn Detach>>,
+        buffer: Arc<dyn Detach>,
         check_status: StatusCheck,
         post: impl FnOnce() -> Result<farlink_runtime::Request>,
     ) -> Result<farlink_runtime::Request> {
@@ -158,7 +162,7 @@ impl<'scope> Scope<'scope, '_> {
         operations.push(ScopedOperation {
             communicator: communicator.clone(),
             request: request.clone(),
-            source,
+            buffer,
             check_status,
         });
         Ok(request)
@@ -189,16 +193,12 @@ impl<'scope> Scope<'scope, '_> {
         Ok(())
     }
 
-    /// Ends every access to a borrowed buffer. It waits only for receives that have matched.
+    /// Ends every access to a borrowed buffer. It waits for no peer.
     fn release_buffers(&self) {
-        for ScopedOperation { communicator, request, source, .. } in self.operations.lock().iter().rev() {
-            match source {
-                _ if request.is_complete() => {}
-                Some(source) => source.copy_elements(),
-                None => {
-                    communicator.get_endpoint().cancel_receive(request);
-                    communicator.get_endpoint().wait_until(None, || request.is_complete());
-                }
+        for ScopedOperation { communicator, request, buffer, .. } in self.operations.lock().iter().rev() {
+            if !request.is_complete() {
+                communicator.get_endpoint().cancel_receive(request);
+                buffer.detach_slice();
             }
         }
     }
@@ -232,12 +232,40 @@ enum SendSource<T> {
 }
 
 trait Detach: Send + Sync {
-    /// Replaces the borrowed elements with a copy.
-    fn copy_elements(&self);
+    /// Drops the borrowed slice. A send continues from a copy, and a receive discards what arrives later.
+    fn detach_slice(&self);
+}
+
+impl<T: Element> Detach for Mutex<Option<BorrowedSlice<T>>> {
+    fn detach_slice(&self) {
+        *self.lock() = None;
+    }
+}
+
+struct ScopedReceiveBuffer<T> {
+    slice: Arc<Mutex<Option<BorrowedSlice<T>>>>,
+    capacity: u64,
+    assembler: Assembler,
+}
+
+impl<T: Element> ReceiveBuffer for ScopedReceiveBuffer<T> {
+    fn get_capacity(&self) -> u64 {
+        self.capacity
+    }
+
+    fn begin_message(&mut self, envelope: &Envelope) {
+        self.assembler = Assembler::new(envelope.length as usize);
+    }
+
+    fn write_range(&mut self, offset: u64, source: &[u8]) {
+        if let Some(elements) = self.slice.lock().as_deref_mut() {
+            abort_on_panic(|| self.assembler.unpack_range(elements, offset as usize, source));
+        }
+    }
 }
 
 impl<T: Element> Detach for Mutex<SendSource<T>> {
-    fn copy_elements(&self) {
+    fn detach_slice(&self) {
         let mut source = self.lock();
         if let SendSource::Borrowed(slice) = &*source {
             #[allow(clippy::iter_cloned_collect, reason = "`to_vec` calls `Clone`, which may panic or change a value")]

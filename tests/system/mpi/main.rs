@@ -21,6 +21,7 @@ mod native_resources;
 mod open_mpi_builds;
 mod outcome;
 mod oversubscription;
+mod overtaking;
 mod preload;
 mod process;
 mod program_cache;

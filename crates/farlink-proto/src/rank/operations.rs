@@ -98,6 +98,12 @@ impl RankEngine {
         self.receiver.cancel_receive(&mut self.pairs, operation);
     }
 
+    /// Like [`cancel_receive`](Self::cancel_receive), but the receive stays posted while it may match a predecessor of a
+    /// message that the program has seen. Returns whether it does so. It then matches or is cancelled without a further call.
+    pub fn request_cancellation(&mut self, operation: OperationId) -> bool {
+        self.receiver.request_cancellation(&mut self.pairs, operation)
+    }
+
     /// Returns the pattern of the receive `operation`, unless it has matched or failed.
     pub fn get_pattern(&self, operation: OperationId) -> Option<Pattern> {
         self.receiver.get_pattern(operation)
@@ -105,7 +111,7 @@ impl RankEngine {
 
     /// Returns whether the program has seen a message whose predecessor `pattern` may select, and that predecessor is still on
     /// its way. The sender is then asked for it. A front end waits until the result is false before it reports a probe
-    /// without a message, or cancels a receive. [`RankEvent::ProbeChanged`] precedes each change of the result.
+    /// without a message. [`RankEvent::ProbeChanged`] precedes each change of the result.
     pub fn request_overtaken_messages(&mut self, pattern: &Pattern) -> bool {
         self.receiver.request_overtaken_messages(&mut self.pairs, pattern)
     }

@@ -321,6 +321,11 @@ impl Pair {
             Notice::Delivered(sequence) => self.outbound.remove_message(resources, sequence, Ok(())),
             Notice::Demand { selector, received_end } => self.outbound.handle_demand(resources, selector, received_end),
             Notice::Credit(credit) => self.outbound.raise_credit(resources, credit),
+            Notice::Inquiry { selector, end } => {
+                self.inbound.notices.push(self.outbound.handle_inquiry(resources, selector, end));
+            }
+            // It concerns the matching of all peers, which `Receiver` does.
+            Notice::InquiryAnswer { .. } => {}
             Notice::Released(position) => self.inbound.history.release_block(position),
         }
     }
@@ -391,9 +396,9 @@ impl Pair {
         resources: &mut PairResources,
         context: TransmitContext,
         capacity: u64,
-        policy: FramePolicy,
+        (policy, is_urgent): (FramePolicy, bool),
     ) -> (PlannedFrame, Option<Time>) {
-        let batch = self.outbound.take_chunks(resources, capacity, policy);
+        let batch = self.outbound.take_chunks(resources, capacity, policy, is_urgent);
         self.plan_frame(resources, context, (Transfer::default(), batch), None)
     }
 
@@ -500,9 +505,9 @@ mod tests {
         let layout = Layout::sequence([2, 1].repeat(500).into_iter().map(Layout::primitive)).unwrap();
         let (mode, buffer) = (SendMode::Standard, Box::new(vec![1; 3000]));
         let request = SendRequest { destination: 2, context: 0, tag: 0, layout, mode, buffer };
-        pair.outbound.add_message(Time(0), &mut resources, NewSend::Posted(OperationId(1), request), false);
+        pair.outbound.add_message(Time(0), &mut resources, NewSend::Posted(OperationId(1), request), || false);
         let policy = FramePolicy { frame_length: 1024, ..FramePolicy::default() };
-        let (frame, _) = pair.plan_bulk_frame(&mut resources, create_slow_context(Lane::Bulk), 1024, policy);
+        let (frame, _) = pair.plan_bulk_frame(&mut resources, create_slow_context(Lane::Bulk), 1024, (policy, false));
         let frame = frame.into_frame(&mut resources);
         assert!((1..frame.metadata.len()).contains(&frame.payload.len()), "{frame:?}");
     }
@@ -514,7 +519,7 @@ mod tests {
             resources.is_in_long_burst = is_in_long_burst;
             let (layout, mode, buffer) = (Layout::BYTES, SendMode::Standard, Box::new(vec![0; 4096]));
             let request = SendRequest { destination: 2, context: 0, tag: 0, layout, mode, buffer };
-            pair.outbound.add_message(Time(0), &mut resources, NewSend::Posted(OperationId(1), request), is_inline);
+            pair.outbound.add_message(Time(0), &mut resources, NewSend::Posted(OperationId(1), request), || is_inline);
             assert_eq!(resources.events.len(), completion_count);
         }
     }

@@ -10,7 +10,7 @@ use farlink_config::Job;
 use super::api::Error;
 use super::pair::{Pair, Turn};
 use super::receive::storage::{Area, Storage};
-use super::resources::PairResources;
+use super::resources::{PairResources, SMALL_MESSAGE_LENGTH};
 use super::send::batching::Output;
 use super::send::outbound::Outbound;
 use crate::{RankSet, Time};
@@ -18,6 +18,8 @@ use crate::{RankSet, Time};
 /// The paths stop leaving room for each other after a whole period without the receive of a stored payload. Both have
 /// retried their deferred payloads by then.
 const RELEASE_PERIOD: Duration = Duration::from_millis(500);
+/// Bounds the time of each frame while thousands of pairs have an urgent payload.
+const MAX_URGENT_SCAN_COUNT: usize = 32;
 
 /// Which of the active pairs an update concerns.
 #[derive(Clone, Copy)]
@@ -41,6 +43,10 @@ pub(crate) struct PairTable {
     control_queue: BTreeSet<u32>,
     /// Pairs with demand for the bulk lane.
     bulk_queue: BTreeSet<u32>,
+    /// Those of them with an urgent payload, and its [`Outbound::estimate_urgent_length`].
+    urgent_peers: BTreeMap<u32, u64>,
+    /// The bytes of the frames that those have had outside the rotation, less those of other frames since.
+    urgent_length: u64,
     /// Pairs with a deferred payload that may be stored, each after [`Storage::compute_next_stored_bytes`].
     deferred_queue: BTreeSet<(u64, u32)>,
     release_period_end: Option<Time>,
@@ -62,6 +68,8 @@ impl PairTable {
             transmitting_peers,
             control_queue,
             bulk_queue,
+            urgent_peers: BTreeMap::new(),
+            urgent_length: 0,
             deferred_queue: BTreeSet::new(),
             release_period_end: None,
             bulk_cursor,
@@ -88,12 +96,22 @@ impl PairTable {
         peers.map(|peer| (*peer, &self.pairs[peer]))
     }
 
+    /// Iterates over those with an urgent payload, and its length. They get half of the bulk lane before the rotation.
+    pub fn iter_urgent_pairs(&self, ranks: Range<u32>) -> impl Iterator<Item = (u64, (u32, &Pair))> {
+        let count = if self.urgent_length <= SMALL_MESSAGE_LENGTH { MAX_URGENT_SCAN_COUNT } else { 0 };
+        self.urgent_peers.range(ranks).take(count).map(|(peer, length)| (*length, (*peer, &self.pairs[peer])))
+    }
+
     pub fn get_bulk_pair_count(&self) -> usize {
         self.bulk_queue.len()
     }
 
-    pub fn record_bulk_turn(&mut self, peer: u32) {
-        self.bulk_cursor = peer;
+    pub fn record_bulk_turn(&mut self, peer: u32, frame_length: u64, is_urgent: bool) {
+        if is_urgent {
+            self.urgent_length += frame_length;
+        } else {
+            (self.bulk_cursor, self.urgent_length) = (peer, self.urgent_length.saturating_sub(frame_length));
+        }
     }
 
     pub fn open_pair(&mut self, peer: u32) {
@@ -124,6 +142,11 @@ impl PairTable {
         {
             self.control_queue.insert(peer);
             self.has_new_output[output as usize] = true;
+        }
+        if let Some(length) = pair.outbound.estimate_urgent_length().filter(|_| pair.get_bulk_demand() > 0) {
+            self.urgent_peers.insert(peer, length);
+        } else {
+            self.urgent_peers.remove(&peer);
         }
         if let demand @ 1.. = pair.get_bulk_demand() {
             self.bulk_queue.insert(peer);
@@ -266,6 +289,7 @@ impl PairTable {
             {
                 queue.remove(peer);
             }
+            self.urgent_peers.remove(peer);
             false
         });
         self.deferred_queue.retain(|(_, peer)| self.pairs.contains_key(peer));

@@ -173,6 +173,17 @@ pub(crate) enum Notice {
     },
     /// From the sender: this block is no longer needed.
     Released(Position),
+    /// A probe or a cancellation depends on the messages of `selector` that the message `end` has overtaken.
+    Inquiry {
+        selector: Selector,
+        end: u64,
+    },
+    /// From the sender: those messages are all below `selected_end`, and their envelopes are on their way.
+    InquiryAnswer {
+        selector: Selector,
+        end: u64,
+        selected_end: u64,
+    },
 }
 
 /// A permission to send envelopes.
@@ -180,7 +191,7 @@ pub(crate) enum Notice {
 pub(crate) enum Credit {
     /// Envelopes below this sequence number may be sent.
     Sequential(u64),
-    /// The same, and they take the control lane: a receive, a probe or a cancellation depends on those that are overtaken.
+    /// The same, and they take the control lane: a message that has overtaken them cannot match before they do.
     Urgent(u64),
     /// Messages may overtake if their [`Overtaking::index`] is below this one.
     Overtaking(u64),
@@ -193,6 +204,16 @@ pub struct Selector {
     pub context: u64,
     /// The sender's tag.
     pub tag: Option<u32>,
+}
+
+impl Selector {
+    pub(crate) fn from_pattern(&Pattern { context, tag, .. }: &Pattern) -> Self {
+        Self { context, tag }
+    }
+
+    pub(crate) fn get_channels(self) -> RangeInclusive<Channel> {
+        (self.context, self.tag.unwrap_or(0))..=(self.context, self.tag.unwrap_or(u32::MAX))
+    }
 }
 
 /// The envelope fields that consecutive messages usually have in common.
@@ -217,14 +238,25 @@ pub(crate) struct Overtaking {
     /// The message follows the envelopes below this sequence number.
     pub start: u64,
     /// They include the channel of each message that is overtaken, and never the message's own.
-    pub channels: Vec<RangeInclusive<Channel>>,
+    pub channels: Vec<ChannelRange>,
+}
+
+/// The channels from `first` to `last` whose tags are a multiple of `stride` apart. Across contexts, `stride` is 1.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct ChannelRange {
+    pub first: Channel,
+    pub last: Channel,
+    pub stride: u32,
 }
 
 impl Overtaking {
     /// Returns whether the context and the tag of `pattern` may select a message that is overtaken.
-    pub fn overlaps_pattern(&self, &Pattern { context, tag, .. }: &Pattern) -> bool {
-        let (first, last) = ((context, tag.unwrap_or(0)), (context, tag.unwrap_or(u32::MAX)));
-        self.channels.iter().any(|range| *range.start() <= last && first <= *range.end())
+    pub fn overlaps_pattern(&self, pattern: &Pattern) -> bool {
+        let (first, last) = Selector::from_pattern(pattern).get_channels().into_inner();
+        self.channels.iter().any(|range| {
+            let is_on_stride = |tag: u32| tag.abs_diff(range.first.1).is_multiple_of(range.stride);
+            range.first <= last && first <= range.last && pattern.tag.is_none_or(is_on_stride)
+        })
     }
 }
 

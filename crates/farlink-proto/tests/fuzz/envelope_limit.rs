@@ -253,3 +253,27 @@ fn full_receive_buffer_lowers_the_envelope_limit() {
         "{deferred_count} messages are deferred"
     );
 }
+
+/// A blocking probe sleeps until `ProbeChanged`, and only its next call demands a message behind the limit.
+#[test]
+fn probe_is_woken_when_matched_messages_use_the_last_credit() {
+    let mut cluster = Cluster::join_with_budgets(BUDGET);
+    // The payloads lower the envelope limit below the unmatched envelopes, so the credit is not renewed.
+    for length in [8; 1000].into_iter().chain([60_000; 20]) {
+        cluster.post_send((0, 0), SendMode::Standard, vec![0; length]);
+    }
+    cluster.run_for(Duration::from_secs(2));
+    assert_eq!(cluster.ranks[2].probe_message(&AWAITED_PATTERN, None), Ok(None));
+    while cluster.ranks[2].poll_event().is_some() {}
+    let is_woken = (0..ENVELOPE_LIMIT).any(|_| {
+        let pattern = Pattern { context: 2, ..AWAITED_PATTERN };
+        let request = ReceiveRequest { pattern, group: None, gate: None, buffer: Box::new(Vec::new()) };
+        cluster.ranks[2].post_receive(cluster.now, request);
+        cluster.post_send((2, 0), SendMode::Standard, vec![0; 8]);
+        cluster.run_for(Duration::from_millis(20));
+        let events = Vec::from_iter(from_fn(|| cluster.ranks[2].poll_event()));
+        assert!(events.iter().any(|event| matches!(event, RankEvent::ReceiveCompleted { .. })), "the credit is used");
+        events.iter().any(|event| matches!(event, RankEvent::ProbeChanged))
+    });
+    assert!(is_woken);
+}

@@ -123,14 +123,8 @@ impl Program {
     }
 
     fn cancel_receive(&mut self, operation: OperationId) {
-        self.run_until(|program| {
-            let rank = &mut program.cluster.ranks[2];
-            let must_wait =
-                rank.get_pattern(operation).is_some_and(|pattern| rank.request_overtaken_messages(&pattern));
-            program.wait_count += usize::from(must_wait);
-            !must_wait
-        });
-        self.cluster.ranks[2].cancel_receive(self.cluster.now, operation);
+        self.wait_count += usize::from(self.cluster.ranks[2].request_cancellation(operation));
+        self.run_until(|program| program.cluster.ranks[2].get_pattern(operation).is_none());
         self.collect_completions();
     }
 
@@ -217,16 +211,105 @@ fn probes_after_a_final_message_find_all_its_predecessors() {
     assert_eq!(program.receives.len(), 3001);
 }
 
+/// Returns a program that has received a message of tag 1 behind more unreceived ones than its envelope limit of 65,536.
+/// Their tags are square numbers from 4 on, which are too many to be listed, and the last one has the tag 300.
+fn receive_beyond_envelope_limit() -> Program {
+    let mut program = Program::new(32 << 20);
+    (0..70_000).for_each(|index| program.send_message((0, (2 + index % 100_u32).pow(2)), 8, SendMode::Standard));
+    program.send_message((0, 300), 70_000, SendMode::Standard);
+    program.send_message((0, 1), 8, SendMode::Standard);
+    (0..500).for_each(|_| program.run_step());
+    program.post_receive(create_pattern(Some(1)));
+    program.collect_completions();
+    assert_eq!(Vec::from_iter(program.results.values()), [&70_001]);
+    program
+}
+
+fn has_last_field_arrived(program: &mut Program) -> bool {
+    program.cluster.ranks[2].probe_message(&create_pattern(Some(300)), None).unwrap().is_some()
+}
+
 #[test]
 fn overtaking_credit_returns_with_each_receive() {
-    let mut program = receive_behind_backlog();
+    let mut program = receive_beyond_envelope_limit();
     for round in 1..=20 {
-        for _ in 0..100 {
-            program.send_message((0, 1), 8, SendMode::Standard);
-            program.post_receive(create_pattern(Some(1)));
-        }
-        (0..8).for_each(|_| program.run_step());
+        (0..100).for_each(|_| program.send_message((0, 1), 8, SendMode::Standard));
+        (0..4).for_each(|_| program.run_step());
+        (0..100).for_each(|_| _ = program.post_receive(create_pattern(Some(1))));
+        program.collect_completions();
         assert_eq!(program.results.len(), 1 + 100 * round);
+        (0..4).for_each(|_| program.run_step());
     }
-    assert!(program.cluster.ranks[2].request_overtaken_messages(&create_pattern(Some(0))), "the backlog has arrived");
+    assert!(!has_last_field_arrived(&mut program));
+}
+
+#[test]
+fn probe_and_cancellation_without_a_match_keep_the_envelope_limit() {
+    let mut program = receive_beyond_envelope_limit();
+    assert!(!program.probe_message(create_pattern(Some(55))));
+    let operation = program.post_receive(create_pattern(Some(65)));
+    program.cancel_receive(operation);
+    assert_eq!(program.receives.len(), 1);
+    (0..500).for_each(|_| program.run_step());
+    assert!(!has_last_field_arrived(&mut program));
+    assert!(program.probe_message(create_pattern(Some(300))));
+}
+
+#[test]
+fn overtaken_envelopes_precede_their_payloads_so_that_no_probe_waits() {
+    let mut program = receive_behind_backlog();
+    (0..30).for_each(|_| program.run_step());
+    assert!(program.cluster.ranks[0].get_statistics().sent_bytes < 10_000_000, "most payloads are still queued");
+    assert!(!program.cluster.ranks[2].request_overtaken_messages(&create_pattern(None)));
+}
+
+/// Posts 30 MB of fields, and then `count` messages of `length` bytes on another tag. Returns the time until those
+/// have completed.
+fn measure_burst(select_tag: fn(u32) -> u32, field_length: usize, (count, length): (usize, usize)) -> Duration {
+    const CONTROL_TAG: u32 = 9999;
+    let mut program = Program::new(128 << 20);
+    let field_count = 30_000_000 / field_length;
+    let tags = Vec::from_iter((0..field_count as u32).map(select_tag).chain([CONTROL_TAG].repeat(count)));
+    for tag in &tags {
+        program.post_receive(create_pattern(Some(*tag)));
+        program.send_message((0, *tag), if *tag == CONTROL_TAG { length } else { field_length }, SendMode::Standard);
+    }
+    let (start_time, last_operation) = (program.cluster.now, program.receives.last().unwrap().0);
+    program.run_until(|program| program.results.contains_key(&last_operation));
+    let duration = program.cluster.now - start_time;
+    program.check_matches();
+    duration
+}
+
+#[test]
+fn control_messages_of_any_size_and_count_pass_the_fields_of_other_tags() {
+    let tag_patterns: [fn(u32) -> u32; 4] = [|_| 0, |index| index % 40, |index| index, |index| index / 1000];
+    for (pattern_index, select_tag) in tag_patterns.into_iter().enumerate() {
+        for field_length in [4000, 60_000] {
+            for burst @ (count, length) in [(1, 136), (1, 8192), (1, 60_000), (100, 256), (3000, 8), (100, 8192)] {
+                let duration = measure_burst(select_tag, field_length, burst);
+                // The link carries 6.25 MB a second, and takes 5 s for the fields.
+                let limit = Duration::from_secs_f64(0.25 + 3.0 * (count * length) as f64 / 6.25e6);
+                assert!(
+                    duration < limit,
+                    "{burst:?} behind fields of {field_length}, tags {pattern_index}: {duration:?}"
+                );
+            }
+        }
+    }
+}
+
+/// Correct: a probe has its result without the link, also if its message is overtaken and beyond the envelope limit.
+#[test]
+fn known_issue_probe_of_an_overtaken_channel_depends_on_the_link() {
+    let mut program = receive_beyond_envelope_limit();
+    let relay_indexes = program.cluster.ranks.len()..program.cluster.ranks.len() + program.cluster.relays.len();
+    program.cluster.paused.extend(relay_indexes);
+    for _ in 0..1000 {
+        assert!(!has_last_field_arrived(&mut program));
+        assert!(program.cluster.ranks[2].request_overtaken_messages(&create_pattern(Some(300))));
+        program.run_step();
+    }
+    program.cluster.paused.clear();
+    assert!(program.probe_message(create_pattern(Some(300))));
 }

@@ -8,6 +8,7 @@ mod deployment;
 mod elements;
 mod failures;
 mod finalize;
+mod outage;
 mod point_to_point;
 mod scopes;
 

@@ -1,7 +1,11 @@
 /* A final message overtakes more fields than the initial credit. Once it is received, probes and cancellations must see all of them. */
 #include "check.h"
 
-enum { FIELD_COUNT = 1200, FIELD_LENGTH = 2500, FIELD_TAG = 1, LAST_FIELD_TAG = 2, FINAL_TAG = 3 };
+#ifndef FIELD_COUNT
+#define FIELD_COUNT 1200
+#endif
+
+enum { FIELD_LENGTH = 2500, FIELD_TAG = 1, LAST_FIELD_TAG = 2, FINAL_TAG = 3 };
 enum { USES_PROBES, USES_CANCELLATION, ROUND_COUNT };
 
 static int fields[FIELD_COUNT][FIELD_LENGTH];

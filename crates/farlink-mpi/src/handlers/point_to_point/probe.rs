@@ -1,9 +1,11 @@
 //! Probes and matched probes.
 
+use std::cell::Cell;
 use std::sync::Arc;
+use std::task::Poll;
 
 use farlink_proto::{Envelope, Pattern};
-use farlink_runtime::{ClaimedMessage, SourceWatch};
+use farlink_runtime::{ClaimedMessage, ProbeResult, SourceWatch};
 
 use crate::abi::error::Result;
 use crate::abi::native::{self, Variable};
@@ -47,13 +49,11 @@ fn free_placeholder(message: Message) -> Result<()> {
 }
 
 /// A finalized sender is an error only if the probe would otherwise wait forever.
-fn convert_result<T>(
-    result: std::result::Result<Option<T>, farlink_proto::Error>,
-    may_stall: bool,
-) -> Result<Option<T>> {
+fn convert_result<T>(result: ProbeResult<T>, may_stall: bool) -> Poll<Option<Result<T>>> {
     match result {
-        Err(farlink_proto::Error::PeerFinalized { .. }) if !may_stall => Ok(None),
-        result => Ok(result?),
+        Err(farlink_proto::Error::PeerFinalized { .. }) if !may_stall => Poll::Ready(None),
+        Err(error) => Poll::Ready(Some(Err(error.into()))),
+        Ok(found) => found.map(|found| found.map(Ok)),
     }
 }
 
@@ -71,23 +71,23 @@ type Found = (Envelope, Option<ClaimedMessage>);
 impl Probe<'_> {
     /// Looks once for a message.
     #[inline]
-    fn find_message(&self) -> std::result::Result<Option<Found>, farlink_proto::Error> {
+    fn find_message(&self) -> ProbeResult<Found> {
         let (endpoint, Self { communicator, pattern, is_claiming }) = (&get_session().endpoint, self);
         let (turn, is_wildcard) = (&communicator.wildcard_turn, pattern.source.is_none());
         let found = if *is_claiming {
             let message = match is_wildcard {
                 true => wildcard::claim_message(communicator, pattern, turn.is_probe_local())?,
-                false => endpoint.claim_message(pattern, None)?,
+                false => endpoint.poll_claim(pattern, None)?,
             };
-            message.map(|message| (message.get_envelope(), Some(message)))
+            message.map(|message| message.map(|message| (message.get_envelope(), Some(message))))
         } else {
             let envelope = match is_wildcard {
                 true => wildcard::probe_message(communicator, pattern, turn.is_probe_local())?,
-                false => endpoint.probe_message(pattern, None)?,
+                false => endpoint.poll_probe(pattern, None)?,
             };
-            envelope.map(|envelope| (envelope, None))
+            envelope.map(|envelope| envelope.map(|envelope| (envelope, None)))
         };
-        if is_wildcard && let Some((envelope, _)) = &found {
+        if is_wildcard && let Poll::Ready(Some((envelope, _))) = &found {
             turn.record_probe(endpoint.is_local(envelope.source), *is_claiming);
         }
         Ok(found)
@@ -110,9 +110,12 @@ fn run_probe(
     let probe = Probe { communicator, pattern: create_pattern(communicator, rank, tag), is_claiming: output.is_some() };
     // Another thread may yet send to this rank.
     let (needs_watch, mut watch) = (flag.is_none() && rank.is_none() && !get_session().has_concurrent_calls, None);
-    let poll = || {
+    let is_pending = Cell::new(false);
+    let mut poll = || {
         let stall = watch.as_ref().and_then(SourceWatch::find_stall);
-        let found = convert_result(probe.find_message(), flag.is_none()).transpose();
+        let result = convert_result(probe.find_message(), flag.is_none());
+        is_pending.set(result.is_pending());
+        let Poll::Ready(found) = result else { return None };
         if found.is_none() && needs_watch && watch.is_none() {
             watch = Some(SourceWatch::start_watch(&get_session().endpoint, communicator.member_set.clone()));
         }
@@ -120,7 +123,13 @@ fn run_probe(
     };
     let found = match flag {
         None => Some(progress::wait_until(false, poll)),
-        Some(_) => progress::test_once(poll),
+        Some(_) => match progress::test_once(&mut poll) {
+            // The result depends on an overtaken message. Site-local traffic continues, and may satisfy the probe.
+            None if is_pending.get() => {
+                progress::wait_until(false, || poll().map(Some).or_else(|| (!is_pending.get()).then_some(None)))
+            }
+            found => found,
+        },
     };
     flag.map_or(Ok(()), |flag| flag.write(matches!(found, Some(Ok(_))).into()))?;
     let Some((envelope, message)) = found.transpose()? else {

@@ -233,7 +233,14 @@ impl Operation for Receive {
 
     fn request_cancellation(&mut self) {
         self.is_cancelled = true;
-        get_session().endpoint.cancel_receive(&self.request);
+        get_session().endpoint.request_cancellation(&self.request);
+    }
+
+    /// The program cannot learn that a pending cancellation has failed, so the receive must take no later message.
+    fn detach_operation(&mut self) {
+        if self.is_cancelled {
+            get_session().endpoint.cancel_receive(&self.request);
+        }
     }
 
     fn find_stall(&self) -> Option<Error> {

@@ -1,7 +1,9 @@
 //! Receives and probes from `MPI_ANY_SOURCE`. The endpoint looks at this site first, so the other sites get their turns here.
 
-use farlink_proto::{Envelope, Error, Pattern, ReceiveRequest};
-use farlink_runtime::ClaimedMessage;
+use std::task::Poll;
+
+use farlink_proto::{Envelope, Pattern, ReceiveRequest};
+use farlink_runtime::{ClaimedMessage, ProbeResult};
 
 use super::create_pattern;
 use super::operations::Receive;
@@ -10,30 +12,22 @@ use crate::objects::datatype::Buffer;
 use crate::state::session::get_session;
 
 /// Returns the envelope of a message that has arrived. Unless `is_local_first`, it prefers one from another site.
-pub fn probe_message(
-    communicator: &Spanning,
-    pattern: &Pattern,
-    is_local_first: bool,
-) -> Result<Option<Envelope>, Error> {
+pub fn probe_message(communicator: &Spanning, pattern: &Pattern, is_local_first: bool) -> ProbeResult<Envelope> {
     let (endpoint, group) = (&get_session().endpoint, Some(&*communicator.member_set));
     // After an error of the wide area, a site-local message still matches.
-    if !is_local_first && let Ok(Some(envelope)) = endpoint.get_wide_area().probe_message(pattern, group) {
-        return Ok(Some(envelope));
+    if !is_local_first && let Ok(Poll::Ready(Some(envelope))) = endpoint.get_wide_area().probe_message(pattern, group) {
+        return Ok(Poll::Ready(Some(envelope)));
     }
-    endpoint.probe_message(pattern, group)
+    endpoint.poll_probe(pattern, group)
 }
 
 /// Like `probe_message`, but removes the message from matching.
-pub fn claim_message(
-    communicator: &Spanning,
-    pattern: &Pattern,
-    is_local_first: bool,
-) -> Result<Option<ClaimedMessage>, Error> {
+pub fn claim_message(communicator: &Spanning, pattern: &Pattern, is_local_first: bool) -> ProbeResult<ClaimedMessage> {
     let (endpoint, group) = (&get_session().endpoint, Some(&*communicator.member_set));
-    if !is_local_first && let Ok(Some(message)) = endpoint.get_wide_area().claim_message(pattern, group) {
-        return Ok(Some(message.into()));
+    if !is_local_first && let Ok(Poll::Ready(Some(message))) = endpoint.get_wide_area().claim_message(pattern, group) {
+        return Ok(Poll::Ready(Some(message.into())));
     }
-    endpoint.claim_message(pattern, group)
+    endpoint.poll_claim(pattern, group)
 }
 
 /// The receive is an ordinary one. A claimed message would complete before the earlier ones of its channel.

@@ -71,7 +71,7 @@ impl EarlyMessages {
         let (window, released_count) =
             (get_overtaking_window(guaranteed_credit), self.next_index - self.unmatched_count);
         let credit = released_count + window;
-        (released_count > 0 && credit >= self.credit + window / 4).then(|| {
+        (released_count > 0 && credit >= self.credit + window.div_ceil(16)).then(|| {
             self.credit = credit;
             credit
         })

@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, VecDeque};
 
 use crate::defect::Defect;
 use crate::rank::api::RankEvent;
-use crate::wire::routed::Overtaking;
+use crate::wire::routed::{Notice, Overtaking, Selector};
 use crate::{Envelope, Matcher, Pattern};
 
 /// A source and a sequence number.
@@ -15,12 +15,23 @@ type MessageKey = (u32, u64);
 /// Holds each message's sequence number and header, and no receives.
 type Messages = Matcher<(), (u64, Box<Overtaking>)>;
 
+/// An early message that a receive or a probe has shown to the program.
+struct Observation {
+    sequence: u64,
+    overtaking: Overtaking,
+    /// For each selector of an inquiry, the envelopes that must arrive: those below this sequence number. It is `None` once
+    /// they have.
+    awaited_ends: BTreeMap<Selector, Option<u64>>,
+}
+
 #[derive(Default)]
 pub(crate) struct EarlyMatcher {
     messages: Messages,
     ids: BTreeMap<MessageKey, u64>,
-    /// By source, the last early message that a receive or a probe has shown to the program, until it is promoted.
-    observed: BTreeMap<u32, (u64, Overtaking)>,
+    /// By source, the last observed message, until it is promoted.
+    observed: BTreeMap<u32, Observation>,
+    /// The inquiries that wait for their pairs, with their destinations.
+    inquiries: Vec<(u32, Notice)>,
     /// The messages whose predecessors are needed.
     requests: Vec<MessageKey>,
 }
@@ -91,30 +102,57 @@ impl EarlyMatcher {
         overtaking: &Overtaking,
         events: &mut VecDeque<RankEvent>,
     ) {
-        if self.observed.get(&source).is_none_or(|(end, _)| *end < sequence) {
-            self.observed.insert(source, (sequence, overtaking.clone()));
+        if self.observed.get(&source).is_none_or(|observation| observation.sequence < sequence) {
+            let (overtaking, awaited_ends) = (overtaking.clone(), BTreeMap::new());
+            self.observed.insert(source, Observation { sequence, overtaking, awaited_ends });
             events.push_back(RankEvent::ProbeChanged);
         }
     }
 
     /// Records that the envelopes of `source` below `received_end` have been passed to matching.
     pub fn record_arrivals(&mut self, source: u32, received_end: u64, events: &mut VecDeque<RankEvent>) {
-        if self.observed.get(&source).is_some_and(|(end, _)| *end < received_end) {
-            self.observed.remove(&source);
-            events.push_back(RankEvent::ProbeChanged);
+        let Some(observation) = self.observed.get_mut(&source) else { return };
+        let arrived = observation.awaited_ends.values_mut().filter_map(|end| end.take_if(|end| *end <= received_end));
+        let mut has_changed = arrived.count() > 0;
+        if observation.sequence < received_end {
+            has_changed = self.observed.remove(&source).is_some();
+        }
+        events.extend(has_changed.then_some(RankEvent::ProbeChanged));
+    }
+
+    /// Records a [`Notice::InquiryAnswer`] about the message `key`. It takes effect in the next `record_arrivals`.
+    pub fn record_answer(&mut self, (source, sequence): MessageKey, selector: Selector, selected_end: u64) {
+        if let Some(observation) = self.observed.get_mut(&source).filter(|observation| observation.sequence == sequence)
+            && let Some(Some(end)) = observation.awaited_ends.get_mut(&selector)
+        {
+            *end = selected_end.min(*end);
         }
     }
 
     /// Returns whether `pattern` may select a message that precedes an observed one and cannot match yet, and requests it.
     pub fn request_observed_gaps(&mut self, pattern: &Pattern) -> bool {
-        let observed = self.observed.range(pattern.source.map_or(0..=u32::MAX, |source| source..=source));
-        let gaps = observed.filter(|(source, (end, overtaking))| {
-            overtaking.overlaps_pattern(pattern)
-                || find_first_sequence(&mut self.messages, pattern, **source).is_some_and(|sequence| sequence < *end)
-        });
-        let requests = Vec::from_iter(gaps.map(|(source, (end, _))| (*source, *end)));
-        self.requests.extend(&requests);
-        !requests.is_empty()
+        let (selector, mut has_gap) = (Selector::from_pattern(pattern), false);
+        let sources = pattern.source.map_or(0..=u32::MAX, |source| source..=source);
+        for (&source, observation) in self.observed.range_mut(sources) {
+            let end = observation.sequence;
+            if find_first_sequence(&mut self.messages, pattern, source).is_some_and(|sequence| sequence < end) {
+                self.requests.push((source, end));
+                has_gap = true;
+            } else if observation.overtaking.overlaps_pattern(pattern) {
+                let awaited_end = observation.awaited_ends.entry(selector).or_insert_with(|| {
+                    self.inquiries.push((source, Notice::Inquiry { selector, end }));
+                    Some(u64::MAX)
+                });
+                has_gap |= awaited_end.is_some();
+            }
+        }
+        has_gap
+    }
+
+    /// Returns a source, and a [`Notice::Inquiry`] for it.
+    #[inline]
+    pub fn poll_inquiry(&mut self) -> Option<(u32, Notice)> {
+        self.inquiries.pop()
     }
 
     /// Returns a source, and the sequence number below which its envelopes are needed.

@@ -464,7 +464,9 @@ impl Inbound {
             self.notices.retain(|notice| !matches!(notice, Notice::Credit(Credit::Sequential(_))));
             self.notices.push(Notice::Credit(Credit::Sequential(credit)));
         }
-        let overtaking_credit = self.early.extend_credit(budgets.get_guaranteed_credit());
-        self.notices.extend(overtaking_credit.map(|index| Notice::Credit(Credit::Overtaking(index))));
+        if let Some(index) = self.early.extend_credit(budgets.get_guaranteed_credit()) {
+            self.notices.pop_if(|notice| matches!(notice, Notice::Credit(Credit::Overtaking(_))));
+            self.notices.push(Notice::Credit(Credit::Overtaking(index)));
+        }
     }
 }

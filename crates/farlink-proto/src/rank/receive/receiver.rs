@@ -10,7 +10,7 @@ use crate::rank::receive::arrival::Arrival;
 use crate::rank::receive::inbound::Inbound;
 use crate::rank::receive::matching::{Match, Matching};
 use crate::rank::resources::PairResources;
-use crate::wire::routed::{Route, Selector, Transfer, locate_chunks};
+use crate::wire::routed::{Notice, Route, Selector, Transfer, locate_chunks};
 use crate::{Envelope, Frame, Pattern, RankSet, Time, UnreceivedMessages, WireError};
 
 /// While a peer has no credit, demands are repeated at this interval.
@@ -25,6 +25,8 @@ pub(crate) struct Receiver {
     probed_patterns: BTreeSet<Pattern>,
     /// The sources that such probes have ever named.
     probed_sources: RankSet,
+    /// The receives that are cancelled once no overtaken message can match them.
+    marked_receives: BTreeSet<OperationId>,
     /// Whether the rank finalizes, and rejects every message without a receive.
     is_closed: bool,
     unreceived: UnreceivedMessages,
@@ -75,7 +77,14 @@ impl Receiver {
         // The local path may have freed room, which this frame's payloads must not take before older ones.
         pairs.request_deferred_messages();
         pairs.update_pair(peer, |pair, resources| pair.handle_metadata(now, resources, peer, &transfer));
-        if !transfer.segments.is_empty() {
+        let mut has_answer = false;
+        for notice in &transfer.notices {
+            if let Notice::InquiryAnswer { selector, end, selected_end } = *notice {
+                self.matching.early.record_answer((peer, end), selector, selected_end);
+                has_answer = true;
+            }
+        }
+        if has_answer || !transfer.segments.is_empty() {
             self.match_envelopes(pairs, peer);
         }
         let segments = transfer.segments.into_iter().zip(ranges);
@@ -113,6 +122,24 @@ impl Receiver {
 
     pub fn cancel_receive(&mut self, pairs: &mut PairTable, operation: OperationId) {
         self.matching.fail_receive(operation, Error::Cancelled, &mut pairs.resources.events);
+    }
+
+    /// See [`RankEngine::request_cancellation`](crate::RankEngine::request_cancellation).
+    pub fn request_cancellation(&mut self, pairs: &mut PairTable, operation: OperationId) -> bool {
+        let pattern = self.get_pattern(operation);
+        let is_marked = pattern.is_some_and(|pattern| self.request_overtaken_messages(pairs, &pattern));
+        if is_marked {
+            self.marked_receives.insert(operation);
+        } else {
+            self.cancel_receive(pairs, operation);
+        }
+        is_marked
+    }
+
+    fn retry_cancellations(&mut self, pairs: &mut PairTable) {
+        for operation in std::mem::take(&mut self.marked_receives) {
+            self.request_cancellation(pairs, operation);
+        }
     }
 
     pub fn probe_message(
@@ -154,6 +181,9 @@ impl Receiver {
     fn send_requests(&mut self, pairs: &mut PairTable) {
         while let Some((peer, end)) = self.matching.early.poll_request() {
             pairs.update_pair(peer, |pair, _| pair.inbound.request_overtaken_messages(end));
+        }
+        while let Some((peer, inquiry)) = self.matching.early.poll_inquiry() {
+            pairs.update_pair(peer, |pair, _| pair.inbound.notices.push(inquiry));
         }
     }
 
@@ -204,6 +234,7 @@ impl Receiver {
         for operation in self.list_operations() {
             self.fail_unmatchable_receive(pairs, run_state, operation);
         }
+        self.retry_cancellations(pairs);
         pairs.resources.events.push_back(RankEvent::ProbeChanged);
     }
 
@@ -269,6 +300,7 @@ impl Receiver {
         });
         pairs.request_deferred_messages();
         self.send_requests(pairs);
+        self.retry_cancellations(pairs);
         if self.is_closed {
             self.reject_unmatched_messages(pairs);
         }
@@ -288,7 +320,12 @@ impl Receiver {
             pair.inbound.is_credit_exhausted()
         });
         if is_blocked == Some(true) {
-            self.blocked_peers.insert(peer);
+            // A blocking probe must repeat its call, which now demands its message.
+            if self.blocked_peers.insert(peer)
+                && !matches!(pairs.resources.events.back(), Some(RankEvent::ProbeChanged))
+            {
+                pairs.resources.events.push_back(RankEvent::ProbeChanged);
+            }
         } else {
             self.blocked_peers.remove(&peer);
         }

@@ -83,12 +83,12 @@ impl Transmitter {
         let (peer, channel, length) = send.describe_message();
         let compute_rank_capacity =
             || connections.get_link_report(peer).capacity / self.identity.get_own_site().ranks.len() as u64;
-        let is_inline = self.inline_budget.try_consume(now, channel, length, compute_rank_capacity);
+        let try_inline = || self.inline_budget.try_consume(now, channel, length, compute_rank_capacity);
         if pairs.resources.outstanding_send_count == 0 {
             self.batcher.end_control_flood();
         }
         pairs.open_pair(peer);
-        pairs.update_pair(peer, |pair, resources| pair.outbound.add_message(now, resources, send, is_inline));
+        pairs.update_pair(peer, |pair, resources| pair.outbound.add_message(now, resources, send, try_inline));
     }
 
     /// Wakes the connections for the pairs' new output, or leaves that to `Timer::Batch`.
@@ -224,7 +224,9 @@ impl Transmitter {
         while let Some((grant, encoding_deadline)) = connections.get_grants(relay_index).get_oldest() {
             let select_peer =
                 |may_wait| self.select_bulk_peer(now, pairs, connections, (relay_index, grant.site), may_wait);
-            let ready_peer = select_peer(now < encoding_deadline);
+            let urgent_peer = self.select_urgent_peer(now, pairs, connections, (relay_index, grant.site));
+            let (ready_peer, is_urgent) =
+                (urgent_peer.or_else(|| select_peer(now < encoding_deadline)), urgent_peer.is_some());
             let Some(peer) = ready_peer else {
                 if select_peer(false).is_some() {
                     pairs.resources.encoder.await_job(grant.site);
@@ -234,7 +236,6 @@ impl Transmitter {
                 connections.get_grants(relay_index).finish_oldest();
                 continue;
             };
-            pairs.record_bulk_turn(peer);
             let plan_frame = |pair: &mut Pair, resources: &mut PairResources| {
                 let context = self.create_context(
                     now,
@@ -245,9 +246,10 @@ impl Transmitter {
                 );
                 let capacity = grant.length.clamp(MIN_GRANT_LENGTH, MAX_PAYLOAD_LENGTH as u32);
                 let policy = resources.encoder.policies[grant.site];
-                pair.plan_bulk_frame(resources, context, capacity.into(), policy)
+                pair.plan_bulk_frame(resources, context, capacity.into(), (policy, is_urgent))
             };
             let (frame, deadline) = pairs.update_pair(peer, plan_frame).expect("a queued pair exists");
+            pairs.record_bulk_turn(peer, frame.estimate_length(), is_urgent);
             let remainder = grant.length.saturating_sub(frame.estimate_length() as u32);
             connections.begin_filling(now, relay_index, timers);
             if frame.estimate_length() < MIN_TASK_LENGTH {
@@ -270,6 +272,19 @@ impl Transmitter {
             demands[job.find_site_of_rank(peer)] += pair.get_bulk_demand();
         }
         connections.report_demands(relay_index, demands);
+    }
+
+    /// Returns the site's pair with the shortest urgent payload, if that precedes the rotation.
+    fn select_urgent_peer(
+        &self,
+        now: Time,
+        pairs: &PairTable,
+        connections: &RelayConnections,
+        (relay_index, site): (usize, usize),
+    ) -> Option<u32> {
+        let candidates = pairs.iter_urgent_pairs(self.identity.job.sites.get(site)?.ranks.clone());
+        let candidates = candidates.filter(|(_, pair)| is_bulk_route(now, connections, relay_index, *pair));
+        candidates.min_by_key(|(length, _)| *length).map(|(_, (peer, _))| peer)
     }
 
     /// Returns the site's next pair in rotation that has demand. If `may_wait`, it skips those that need the encoder.

@@ -137,6 +137,7 @@ mod tests {
             source: Source::Pieces([].into()),
             charge: None,
             pipeline: Some(Box::new(pipeline)),
+            priority: None,
             is_inline: false,
             is_envelope_acknowledged: false,
             is_deferred: false,

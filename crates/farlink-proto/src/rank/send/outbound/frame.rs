@@ -30,7 +30,7 @@ pub(crate) struct Batch {
     /// The bytes that compression removed from the payload.
     pub(super) saved_length: u32,
     pub(super) payload_length: usize,
-    /// The bytes of the layouts that `SEGMENT_OVERHEAD` does not cover. That of a struct can have several thousand.
+    /// The bytes of the layouts and overtaken channels that `SEGMENT_OVERHEAD` does not cover. A struct's layout can have several thousand.
     layout_length: usize,
 }
 
@@ -48,6 +48,9 @@ impl Batch {
             } else if self.segments.last().is_none_or(|previous| previous.class != segment.class) {
                 self.layout_length += serialized_size(&segment.class.layout).expect("serialization is infallible");
             }
+        }
+        if let Some(overtaking) = &segment.class.overtaking {
+            self.layout_length += overtaking.channels.len().saturating_sub(1) * SEGMENT_OVERHEAD as usize;
         }
         self.segments.push(segment);
     }

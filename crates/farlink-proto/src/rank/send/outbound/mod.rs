@@ -6,6 +6,7 @@ mod credit;
 mod encoding;
 mod frame;
 mod overtaking;
+mod priority;
 mod source;
 
 use std::collections::BTreeSet;
@@ -19,6 +20,7 @@ pub use self::credit::SendCredit;
 use self::frame::ChunkData;
 pub(crate) use self::frame::{Batch, PlannedFrame};
 use self::overtaking::{EnvelopeProgress, MAX_PREDECESSOR_COUNT, Overtaker};
+use self::priority::{Prioritizer, Priority};
 pub(crate) use self::source::{CopyTask, EndedSend, Source};
 use crate::defect::Defect;
 use crate::rank::api::{Error, SendMode};
@@ -31,7 +33,7 @@ use crate::rank::send::inline_budget::ALWAYS_INLINE_LENGTH;
 use crate::rank::send::short::NewSend;
 use crate::wire::INITIAL_SEQUENCE;
 use crate::wire::frame::MAX_PAYLOAD_LENGTH;
-use crate::wire::routed::{Chunk, Credit, MAX_DECODED_LENGTH, MessageClass, Segment, Selector};
+use crate::wire::routed::{Chunk, Credit, MAX_DECODED_LENGTH, MessageClass, Notice, Segment, Selector};
 use crate::{SequenceMap, Time};
 
 /// Behind a longer backlog, a small non-blocking send is not copied. Copies of a flood would cost more processor time
@@ -57,6 +59,8 @@ struct Message {
     charge: Option<CopyCharge>,
     /// Present if the data looks compressible.
     pipeline: Option<Box<Pipeline>>,
+    /// Present if the data passes the backlog on the bulk lane.
+    priority: Option<Priority>,
     /// Whether the data travels with the envelope on the control lane.
     is_inline: bool,
     is_envelope_acknowledged: bool,
@@ -78,6 +82,11 @@ impl Message {
     fn get_backlog(&self) -> u64 {
         let unsent = self.unsent.get_ranges().iter().filter(|_| !self.is_deferred);
         unsent.map(|range| range.end - range.start + SEGMENT_OVERHEAD).sum()
+    }
+
+    /// Returns whether some data has yet to take the bulk lane for the first time.
+    fn is_queued(&self) -> bool {
+        !self.is_inline && self.transmitted_end < self.length
     }
 
     fn queue_unacknowledged(&mut self, range: &Range<u64>) {
@@ -109,11 +118,13 @@ pub(crate) struct Outbound {
     messages: SequenceMap<Message>,
     credit: SendCredit,
     overtaker: Overtaker,
+    prioritizer: Prioritizer,
     /// Messages whose envelope waits for the control lane. Those that overtake come first.
     envelope_queue: BTreeSet<(bool, u64)>,
     /// Earlier envelopes have been queued there. Later ones overtake, or take the bulk lane.
     announced_end: u64,
-    /// The messages whose envelopes precede the next chunk on the bulk lane, so that no chunk arrives before its match.
+    /// The messages whose envelopes precede the next chunk on the bulk lane, so that no chunk arrives before its match,
+    /// and so that probes depend on overtaken messages only briefly. Those beyond the credit wait for it.
     bulk_envelopes: Range<u64>,
     /// Every earlier envelope is acknowledged. [`update_progress`](Self::update_progress) advances it.
     acknowledged_end: u64,
@@ -136,6 +147,7 @@ impl Outbound {
             credit: SendCredit::new(guaranteed_credit),
             envelope_queue: BTreeSet::new(),
             overtaker: Overtaker::new(guaranteed_credit),
+            prioritizer: Prioritizer::default(),
             announced_end: 0,
             bulk_envelopes: 0..0,
             acknowledged_end: INITIAL_SEQUENCE,
@@ -152,6 +164,14 @@ impl Outbound {
         self.backlog
     }
 
+    /// Returns about the bytes of the small messages that are next on the bulk lane, if they are no part of a long backlog.
+    /// They are then *urgent*, and pass the rank's other pairs too.
+    pub fn estimate_urgent_length(&self) -> Option<u64> {
+        let (sequence, length) = self.bulk_queue.estimate_next_burst(self.backlog)?;
+        // One that waits for the encoder would leave uncompressed.
+        (self.compressible_count == 0 || self.messages[&sequence].pipeline.is_none()).then_some(length)
+    }
+
     pub fn has_queued_envelopes(&self) -> bool {
         !self.envelope_queue.is_empty()
     }
@@ -164,15 +184,27 @@ impl Outbound {
         self.unacknowledged_envelope_count > 0
     }
 
-    pub fn add_message(&mut self, now: Time, resources: &mut PairResources, send: NewSend, may_be_inline: bool) {
+    /// `try_inline` is called only if the payload would be inline, and returns whether its budget permits that.
+    pub fn add_message(
+        &mut self,
+        now: Time,
+        resources: &mut PairResources,
+        send: NewSend,
+        try_inline: impl FnOnce() -> bool,
+    ) {
         let (sequence, progress) = (self.credit.get_next_sequence(), self.update_progress());
         let (destination, channel, length) = send.describe_message();
-        let overtaking = self.overtaker.add_message((sequence, channel), may_be_inline, progress);
+        let has_queue = self.bulk_queue.has_backlog();
+        let has_backlog = has_queue || progress.is_backlogged(sequence);
+        let is_queued = |sequence| self.messages.get(&sequence).is_some_and(Message::is_queued);
+        let priority = self.prioritizer.add_message((sequence, channel), length, has_backlog, is_queued);
+        let is_short = length <= ALWAYS_INLINE_LENGTH || matches!(priority, Some(Priority::ShortBurst(_)));
+        let overtaking = self.overtaker.add_message((sequence, channel), is_short, progress);
         let is_overtaking = overtaking.is_some();
         // An empty message has no chunk that could take its envelope along.
         let prefers_bulk = (length > 0 && self.overtaker.is_flooding(sequence, progress))
-            || (length > ALWAYS_INLINE_LENGTH && self.is_behind_backlog(sequence));
-        let is_inline = is_overtaking || (may_be_inline && !prefers_bulk);
+            || (length > ALWAYS_INLINE_LENGTH && (self.is_behind_backlog(sequence) || (has_queue && !is_short)));
+        let is_inline = (is_overtaking || !prefers_bulk) && try_inline();
         let is_candidate = resources.encoder.is_enabled && !is_inline && !self.receiver_load.is_slow(now);
         let pipeline = match &send {
             NewSend::Posted(_, request) if is_candidate => self.history.add_message(now, resources, sequence, request),
@@ -189,6 +221,7 @@ impl Outbound {
             mode,
             source,
             charge,
+            priority,
             is_inline,
             is_envelope_acknowledged: false,
             is_deferred: false,
@@ -205,6 +238,7 @@ impl Outbound {
         let admitted = self.credit.add_message(channel);
         if is_overtaking {
             self.envelope_queue.insert((false, sequence));
+            self.bulk_envelopes.end = sequence;
             self.start_message(resources, sequence);
         } else if admitted.is_empty() {
             resources.statistics.credit_waits += 1;
@@ -244,6 +278,13 @@ impl Outbound {
         }
     }
 
+    /// Sends the envelopes below `end` that `selector` may match, whatever the credit is. Returns the answer to the inquiry.
+    pub fn handle_inquiry(&mut self, resources: &mut PairResources, selector: Selector, end: u64) -> Notice {
+        let selected_end = self.overtaker.find_selected_end(selector).min(end);
+        self.raise_credit(resources, Credit::Urgent(selected_end));
+        Notice::InquiryAnswer { selector, end, selected_end }
+    }
+
     pub fn handle_demand(&mut self, resources: &mut PairResources, selector: Selector, received_end: u64) {
         let admitted = match resources.is_finalizing {
             true => self.credit.handle_demand_in_finalize(selector, received_end),
@@ -271,8 +312,10 @@ impl Outbound {
             if sequence < self.acknowledged_end + MAX_PREDECESSOR_COUNT {
                 self.announce_messages(sequence + 1);
             } else {
-                self.bulk_envelopes.end = sequence + 1;
+                self.bulk_envelopes.end = self.bulk_envelopes.end.max(sequence + 1);
             }
+        } else if message.priority.is_some() {
+            self.bulk_envelopes.end = self.bulk_envelopes.end.max(sequence);
         }
         self.start_message(resources, sequence);
     }
@@ -305,7 +348,7 @@ impl Outbound {
         let backlog = message.get_backlog();
         self.backlog = self.backlog - old_backlog + backlog;
         match (old_backlog, backlog) {
-            (0, 1..) => self.bulk_queue.add_message(sequence, message.length),
+            (0, 1..) => self.bulk_queue.add_message(sequence, message.length, message.priority),
             (1.., 0) => self.bulk_queue.remove_message(sequence),
             _ => {}
         }
@@ -428,46 +471,75 @@ impl Outbound {
         batch
     }
 
-    /// Removes envelopes from `bulk_envelopes` until they fill `capacity`.
-    fn take_bulk_envelopes(&mut self, resources: &mut PairResources, capacity: u64) -> Batch {
-        let mut batch = Batch::default();
+    /// Moves envelopes from `bulk_envelopes` to `batch` until it fills `capacity`. The shortest payloads accompany theirs.
+    fn append_bulk_envelopes(&mut self, resources: &mut PairResources, batch: &mut Batch, capacity: u64) {
         self.bulk_envelopes.start = self.bulk_envelopes.start.max(self.announced_end).max(self.acknowledged_end);
-        while batch.compute_length() + SEGMENT_OVERHEAD <= capacity
+        while batch.compute_length() + SEGMENT_OVERHEAD + ALWAYS_INLINE_LENGTH <= capacity
+            && self.credit.is_admitted(self.bulk_envelopes.start)
             && batch.segment_ranges.len() < MAX_SEGMENT_COUNT
             && let Some(sequence) = self.bulk_envelopes.next()
         {
-            if self
-                .messages
-                .get(&sequence)
-                .is_some_and(|message| !(message.is_envelope_acknowledged || message.is_inline))
-            {
-                self.append_segment(resources, &mut batch, (sequence, 0..0), None);
+            let is_unsent = |message: &&Message| {
+                !(message.is_envelope_acknowledged || message.is_inline) && message.transmitted_end == 0
+            };
+            let Some(message) = self.messages.get(&sequence).filter(is_unsent) else { continue };
+            let has_payload = message.length <= ALWAYS_INLINE_LENGTH && message.pipeline.is_none();
+            let range = 0..if has_payload { message.length } else { 0 };
+            if has_payload {
+                self.update_message(resources, sequence, |message, _| message.unsent = ByteRanges::default());
             }
+            self.append_segment(resources, batch, (sequence, range), None);
         }
-        batch
     }
 
     /// Removes data from the backlog until it fills most of `capacity`. A first chunk that is already encoded may exceed
-    /// the remainder of a grant, but not a whole one.
-    pub fn take_chunks(&mut self, resources: &mut PairResources, capacity: u64, policy: FramePolicy) -> Batch {
-        let mut batch = self.take_bulk_envelopes(resources, capacity);
+    /// the remainder of a grant, but not a whole one. A frame that `is_urgent` takes only urgent messages.
+    pub fn take_chunks(
+        &mut self,
+        resources: &mut PairResources,
+        capacity: u64,
+        policy: FramePolicy,
+        is_urgent: bool,
+    ) -> Batch {
+        let mut batch = Batch::default();
+        self.append_chunks(resources, &mut batch, (capacity, policy), Self::find_overtaking_chunk);
+        self.append_bulk_envelopes(resources, &mut batch, capacity);
+        self.append_chunks(resources, &mut batch, (capacity, policy), |outbound| {
+            outbound.bulk_queue.get_next_message().filter(|_| !is_urgent || outbound.estimate_urgent_length().is_some())
+        });
+        batch
+    }
+
+    /// Returns the next message of the bulk lane if it has a priority and needs none of `bulk_envelopes`.
+    fn find_overtaking_chunk(&self) -> Option<u64> {
+        let (_, sequence) = self.bulk_queue.get_prioritized_message()?;
+        self.messages[&sequence].class.overtaking.is_some().then_some(sequence)
+    }
+
+    fn append_chunks(
+        &mut self,
+        resources: &mut PairResources,
+        batch: &mut Batch,
+        (capacity, policy): (u64, FramePolicy),
+        select_message: impl Fn(&Self) -> Option<u64>,
+    ) {
         let mut room = capacity.saturating_sub(batch.compute_length());
         while room >= MIN_CHUNK_LENGTH.max(capacity / 8)
             && batch.payload_length as u64 + u64::from(batch.saved_length) + MAX_PAYLOAD_LENGTH as u64
                 <= MAX_DECODED_LENGTH
             && batch.segment_ranges.len() < MAX_SEGMENT_COUNT
-            && let Some(sequence) = self.bulk_queue.get_next_message()
+            && let Some(sequence) = select_message(self)
         {
-            let mut next = None;
+            let (mut next, is_prioritized) = (None, self.bulk_queue.get_prioritized_message().is_some());
             self.update_message(resources, sequence, |message, _| {
                 next = message.take_chunk(room, batch.segment_ranges.is_empty(), policy);
             });
             let Some((range, encoded)) = next else { break };
-            self.bulk_queue.record_chunk(sequence, self.messages[&sequence].length, range.end - range.start);
-            self.append_segment(resources, &mut batch, (sequence, range), encoded);
+            let message_length = self.messages[&sequence].length;
+            self.bulk_queue.record_chunk(sequence, message_length, range.end - range.start, is_prioritized);
+            self.append_segment(resources, batch, (sequence, range), encoded);
             room = capacity.saturating_sub(batch.compute_length());
         }
-        batch
     }
 
     /// Appends `encoded`, or else the raw data of the segment.

@@ -2,20 +2,21 @@
 //!
 //! See `rank::receive::early` for the receiver's side, and `journal/overtaking.md` for the alternatives.
 
-use std::collections::BTreeMap;
-use std::ops::RangeInclusive;
+use std::collections::{BTreeMap, VecDeque};
+use std::ops::Bound::{Excluded, Unbounded};
 
 use crate::rank::receive::early::get_overtaking_window;
-use crate::wire::routed::{Channel, Overtaking};
+use crate::wire::routed::{Channel, ChannelRange, Overtaking, Selector};
 
 /// An envelope on the control lane takes up to this many unacknowledged predecessors along. More are a backlog.
 pub(super) const MAX_PREDECESSOR_COUNT: u64 = 64;
 /// From this many unacknowledged short messages on, further ones take the bulk lane. The control lane has no grants and
 /// small congestion windows, so a flood there would delay the heartbeats and the messages of every other rank.
 const MIN_FLOOD_COUNT: u64 = 1024;
-/// Beyond either limit, [`Overtaking::channels`] has only two ranges.
-const MAX_LISTED_CHANNEL_COUNT: usize = 256;
-const MAX_RANGE_COUNT: usize = 16;
+/// Beyond either limit, [`Overtaking::channels`] also encloses channels without a message.
+const MAX_LISTED_CHANNEL_COUNT: usize = 4096;
+const MAX_RANGE_COUNT: usize = 32;
+const MIN_PRUNE_LENGTH: usize = 128;
 
 /// How far the envelopes toward a peer have got.
 #[derive(Clone, Copy)]
@@ -27,7 +28,7 @@ pub(super) struct EnvelopeProgress {
 }
 
 impl EnvelopeProgress {
-    fn is_backlogged(self, sequence: u64) -> bool {
+    pub fn is_backlogged(self, sequence: u64) -> bool {
         sequence >= self.credit.min(self.acknowledged_end + MAX_PREDECESSOR_COUNT)
     }
 }
@@ -41,6 +42,8 @@ pub(super) struct Overtaker {
     last_channel: Channel,
     /// The short messages that did not overtake, since the pair last had no backlog.
     short_message_count: u64,
+    /// The channels of the last messages that have overtaken, of which the peer has not returned the credit.
+    overtaking_channels: VecDeque<Channel>,
     next_index: u64,
     /// A message may overtake if its index is below this one.
     credit: u64,
@@ -52,9 +55,10 @@ impl Overtaker {
         let window = get_overtaking_window(guaranteed_credit);
         Self {
             last_sequences: BTreeMap::new(),
-            prune_length: MAX_LISTED_CHANNEL_COUNT / 2,
+            prune_length: MIN_PRUNE_LENGTH,
             last_channel: (0, 0),
             short_message_count: 0,
+            overtaking_channels: VecDeque::new(),
             next_index: 0,
             credit: window,
             window,
@@ -63,6 +67,8 @@ impl Overtaker {
 
     pub fn raise_credit(&mut self, credit: u64) {
         self.credit = self.credit.max(credit);
+        let used_count = (self.next_index + self.window).saturating_sub(self.credit) as usize;
+        self.overtaking_channels.drain(..self.overtaking_channels.len().saturating_sub(used_count));
     }
 
     /// Records the message `sequence` of `channel`, and returns its header if it overtakes. Only one that `is_short` can.
@@ -82,9 +88,14 @@ impl Overtaker {
         self.last_sequences.insert(channel, sequence);
         if self.last_sequences.len() > self.prune_length {
             self.last_sequences.retain(|_, last_sequence| *last_sequence >= progress.acknowledged_end);
-            self.prune_length = (2 * self.last_sequences.len()).max(MAX_LISTED_CHANNEL_COUNT / 2);
+            self.prune_length = (2 * self.last_sequences.len()).max(MIN_PRUNE_LENGTH);
         }
         None
+    }
+
+    /// Returns a sequence number from which on `selector` matches only messages that overtake or are acknowledged.
+    pub fn find_selected_end(&self, selector: Selector) -> u64 {
+        self.last_sequences.range(selector.get_channels()).map(|(_, sequence)| sequence + 1).max().unwrap_or(0)
     }
 
     /// Returns whether the short message `sequence`, which does not overtake, belongs to a flood.
@@ -93,9 +104,9 @@ impl Overtaker {
     }
 
     fn try_overtake(&mut self, channel: Channel, progress: EnvelopeProgress) -> Option<Box<Overtaking>> {
-        // A stream with ascending tags, such as that of repeated collectives, leaves half of the credit to other messages.
+        // A stream with ascending tags, such as that of repeated collectives, leaves a quarter of the credit to other messages.
         let is_ascending = channel.0 == self.last_channel.0 && channel.1 > self.last_channel.1;
-        let reserved_count = if is_ascending { self.window / 2 } else { 0 };
+        let reserved_count = if is_ascending { self.window / 4 } else { 0 };
         if channel == self.last_channel || self.next_index + reserved_count >= self.credit {
             return None;
         }
@@ -103,6 +114,11 @@ impl Overtaker {
         if predecessor.is_some_and(|sequence| progress.is_backlogged(sequence)) {
             return None;
         }
+        // Bursts leave half of it, so that the first message of a further channel overtakes too.
+        if self.next_index + self.window / 2 >= self.credit && self.overtaking_channels.contains(&channel) {
+            return None;
+        }
+        self.overtaking_channels.push_back(channel);
         let start = predecessor.map_or(0, |sequence| sequence + 1).max(progress.acknowledged_end);
         let channels = self.list_channels(start).unwrap_or_else(|| self.enclose_other_channels(channel));
         self.next_index += 1;
@@ -110,27 +126,39 @@ impl Overtaker {
     }
 
     /// Returns exactly the channels of the messages from the sequence number `start` on, unless they are too many.
-    fn list_channels(&self, start: u64) -> Option<Vec<RangeInclusive<Channel>>> {
+    fn list_channels(&self, start: u64) -> Option<Vec<ChannelRange>> {
         if self.last_sequences.len() > MAX_LISTED_CHANNEL_COUNT {
             return None;
         }
-        let mut ranges: Vec<RangeInclusive<Channel>> = Vec::new();
-        for (&(context, tag), _) in self.last_sequences.iter().filter(|(_, sequence)| **sequence >= start) {
-            let previous = ranges.pop_if(|range| tag > 0 && *range.end() == (context, tag - 1));
-            ranges.push(previous.map_or((context, tag), |range| *range.start())..=(context, tag));
+        let mut ranges: Vec<ChannelRange> = Vec::new();
+        for (&channel, _) in self.last_sequences.iter().filter(|(_, sequence)| **sequence >= start) {
+            if let Some(range) = ranges.last_mut().filter(|range| range.last.0 == channel.0)
+                && (range.first == range.last || channel.1 - range.last.1 == range.stride)
+            {
+                (range.stride, range.last) = (channel.1 - range.last.1, channel);
+            } else if ranges.len() < MAX_RANGE_COUNT {
+                ranges.push(ChannelRange { first: channel, last: channel, stride: 1 });
+            } else {
+                return None;
+            }
         }
-        (ranges.len() <= MAX_RANGE_COUNT).then_some(ranges)
+        Some(ranges)
     }
 
-    /// Returns one range for the known channels below `channel`, and one for those above.
-    fn enclose_other_channels(&self, channel: Channel) -> Vec<RangeInclusive<Channel>> {
-        let sides = [self.last_sequences.range(..channel), self.last_sequences.range(channel..)];
-        let ranges = sides.into_iter().filter_map(|side| {
-            let mut channels = side.map(|(other, _)| *other).filter(|other| *other != channel);
-            let first = channels.next()?;
-            Some(first..=channels.next_back().unwrap_or(first))
-        });
-        ranges.collect()
+    /// Returns a range for the known channels of each context, on each side of `channel`. Too many contexts share one.
+    fn enclose_other_channels(&self, channel: Channel) -> Vec<ChannelRange> {
+        let mut ranges = Vec::new();
+        for (mut start, end) in [(Unbounded, Excluded(channel)), (Excluded(channel), Unbounded)] {
+            while let Some((&first, _)) = self.last_sequences.range((start, end)).next() {
+                let (&side_last, _) = self.last_sequences.range((start, end)).next_back().expect("it has `first`");
+                let max_last = if ranges.len() + 2 < MAX_RANGE_COUNT { (first.0, u32::MAX) } else { side_last };
+                let mut channels = self.last_sequences.range(first..=max_last.min(side_last));
+                let (&last, _) = channels.next_back().expect("it has `first`");
+                ranges.push(ChannelRange { first, last, stride: 1 });
+                start = Excluded(last);
+            }
+        }
+        ranges
     }
 }
 
@@ -151,10 +179,25 @@ mod tests {
 
     #[test]
     fn few_channels_are_listed_exactly_and_many_are_enclosed() {
+        let create_range = |first, last, stride| ChannelRange { first: (1, first), last: (1, last), stride };
         let overtaking = overtake_backlog(|index| [1, 2, 3, 7][index as usize % 4], false, (1, 5)).unwrap();
-        assert_eq!(overtaking.channels, [(1, 1)..=(1, 3), (1, 7)..=(1, 7)]);
+        assert_eq!(overtaking.channels, [create_range(1, 3, 1), create_range(7, 7, 1)]);
+        let overtaking = overtake_backlog(|index| index % 2000 * 10, false, (1, 5)).unwrap();
+        assert_eq!(overtaking.channels, [create_range(0, 19_990, 10)]);
         let overtaking = overtake_backlog(|index| 2 * index, false, (1, 5)).unwrap();
-        assert_eq!(overtaking.channels, [(1, 0)..=(1, 4), (1, 6)..=(1, 9998)]);
+        assert_eq!(overtaking.channels, [create_range(0, 4, 1), create_range(6, 9998, 1)]);
+    }
+
+    #[test]
+    fn enclosure_has_every_other_channel_of_many_contexts() {
+        let (mut overtaker, own_channel) = (Overtaker::new(1024), (70, 3));
+        let channels = Vec::from_iter((0..100).flat_map(|context| [2, 4, 9].map(|tag| (context, tag))));
+        (0..).zip(&channels).for_each(|(index, channel)| _ = overtaker.add_message((index, *channel), false, PROGRESS));
+        let overtaking = overtaker.add_message((300, own_channel), true, PROGRESS).unwrap();
+        let overlaps_channel =
+            |(context, tag)| overtaking.overlaps_pattern(&crate::Pattern { source: None, context, tag: Some(tag) });
+        assert!(overtaking.channels.len() <= MAX_RANGE_COUNT && channels.into_iter().all(overlaps_channel));
+        assert!(!overlaps_channel(own_channel) && !overlaps_channel((5, 10)));
     }
 
     #[test]
@@ -165,7 +208,7 @@ mod tests {
 
     #[test]
     fn flood_of_short_messages_leaves_credit_for_another_channel() {
-        for select_tag in [|_| 3, |index| index] {
+        for select_tag in [|_| 3, |index| index, |index| index % 20 * 10] {
             assert!(overtake_backlog(select_tag, true, (2, 0)).is_some());
         }
     }

@@ -1,0 +1,24 @@
+//! Programs whose short messages overtake a backlog.
+
+use crate::fixture::{Fixture, Mpi};
+
+#[test]
+fn probes_and_cancellations_see_thousands_of_overtaken_messages() {
+    Fixture::new([Mpi::OpenMpi, Mpi::Mpich], "overtaking.c", &["-DFIELD_COUNT=3000"]).expect_success("", &[]);
+}
+
+fn run_local_traffic_in_outage(implementation: Mpi) {
+    let scenario = "failure_timeout = '2m'\nreceive_buffer = '1 MiB'\n\
+                    fault = [{ action = 'cut', at = '6s', duration = '12s' }]";
+    Fixture::new([implementation; 2], "local_traffic_in_outage.c", &[]).expect_success(scenario, &[]);
+}
+
+#[test]
+fn local_traffic_continues_in_an_outage_behind_a_backlog_under_open_mpi() {
+    run_local_traffic_in_outage(Mpi::OpenMpi);
+}
+
+#[test]
+fn local_traffic_continues_in_an_outage_behind_a_backlog_under_mpich() {
+    run_local_traffic_in_outage(Mpi::Mpich);
+}
