@@ -66,6 +66,10 @@ Decisions:
 
 Bugs:
 
+- [A control message above 128 bytes, or in a burst, waited for a whole exchange](bug-control-message-behind-fields.md)
+- [A wildcard receive stopped site-local traffic for a whole outage](bug-wildcard-waits-for-overtaken-messages.md)
+- [A failed scope waited for a whole outage](bug-scope-waits-for-matched-receive.md)
+- [A blocking probe slept forever after a matched message had used the last credit](bug-probe-sleeps-at-last-credit.md)
 - [Small messages between many pairs flooded links and relays](bug-control-lane-flood.md)
 - [A flood of small messages on a slow link had needless resends](bug-flood-resends.md)
 - [Small messages toward a slow LAN end a healthy job](bug-flood-toward-slow-lan.md)

@@ -1,5 +1,7 @@
 # Short messages overtake a backlog
 
+Two later entries change this design: [longer messages and bursts](bug-control-message-behind-fields.md), and [the waits of probes](bug-wildcard-waits-for-overtaken-messages.md).
+
 **Problem.** A pair's messages matched in one sequence, so a control message waited for the envelopes and the credit of every earlier
 message, whatever its tag. Beside 366,000 small fields its 99th percentile was 1.9 s in the simulator, which has no processor time. A flood of
 short messages had the opposite limit: the control window of 256 KiB allowed one pair 71,000 messages a second.
