@@ -9,7 +9,7 @@ fn probes_and_cancellations_see_thousands_of_overtaken_messages() {
 
 fn run_local_traffic_in_outage(implementation: Mpi) {
     let scenario = "failure_timeout = '2m'\nreceive_buffer = '1 MiB'\n\
-                    fault = [{ action = 'cut', at = '6s', duration = '12s' }]";
+                    fault = [{ action = 'cut', at = '6s', duration = '15s' }]";
     Fixture::new([implementation; 2], "local_traffic_in_outage.c", &[]).expect_success(scenario, &[]);
 }
 

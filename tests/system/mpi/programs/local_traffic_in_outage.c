@@ -1,12 +1,12 @@
 /* Rank 0 receives a notice that has overtaken a backlog beyond its envelope limit. During the outage that follows, ranks 0 and 1
  * keep exchanging messages of every kind, although each wildcard may select an overtaken message.
- * The link must be cut from 6 s after the join until 18 s, and receive_buffer must be 1 MiB. */
+ * The link must be cut for 15 s from at least 6 s after the join, and receive_buffer must be 1 MiB. */
 #include "check.h"
 
 enum { FIELD_COUNT = 5000, RECORD_COUNT = 20, RECORD_LENGTH = 70000, LONG_LENGTH = 2 << 20 };
 /* The records have the tags 10, 20 and so on. */
-enum { NOTICE_TAG = 1, OUTAGE_TAG, LOCAL_TAG = 55, UNUSED_TAG = 65 };
-enum { LOCAL_START_S = 7, LOCAL_END_S = 10, MAX_ROUND_TRIP_S = 4 };
+enum { NOTICE_TAG = 1, PING_TAG, LOCAL_TAG = 55, UNUSED_TAG = 65 };
+enum { MIN_CUT_TIME_S = 6, DETECTION_S = 3, LOCAL_DURATION_S = 3, MAX_ROUND_TRIP_S = 4 };
 enum kind { NAMED, LONG, SYNCHRONOUS, ANY_SOURCE, ANY_TAG, PROBE, IPROBE, MPROBE, IMPROBE, CANCELLATION, PERSISTENT, KIND_COUNT };
 
 static char records[RECORD_COUNT][RECORD_LENGTH], payload[LONG_LENGTH];
@@ -18,8 +18,27 @@ static void send_backlog(void) {
     for (int index = 0; index < RECORD_COUNT; index++)
         MPI_Isend(records[index], RECORD_LENGTH, MPI_BYTE, 0, 10 + 10 * index, MPI_COMM_WORLD, &requests[FIELD_COUNT + index]);
     MPI_Send(NULL, 0, MPI_BYTE, 0, NOTICE_TAG, MPI_COMM_WORLD);
-    MPI_Recv(NULL, 0, MPI_BYTE, 0, OUTAGE_TAG, MPI_COMM_WORLD, MPI_STATUS_IGNORE);
     MPI_Waitall(FIELD_COUNT + RECORD_COUNT, requests, MPI_STATUSES_IGNORE);
+}
+
+/* Returns a synchronous send to the other site that has stayed incomplete. The runner starts its clock at an unknown time. */
+static MPI_Request wait_for_outage(void) {
+    static const int is_last = 0;
+    MPI_Request request;
+    sleep(MIN_CUT_TIME_S);
+    for (int is_complete = 1; is_complete;) {
+        MPI_Issend(&is_last, 1, MPI_INT, size - 2, PING_TAG, MPI_COMM_WORLD, &request);
+        is_complete = 0;
+        for (int index = 0; index < 20 * DETECTION_S && !is_complete; index++) {
+            usleep(50000);
+            MPI_Test(&request, &is_complete, MPI_STATUS_IGNORE);
+        }
+    }
+    return request;
+}
+
+static void receive_pings(void) {
+    for (int is_last = 0; !is_last;) MPI_Recv(&is_last, 1, MPI_INT, 0, PING_TAG, MPI_COMM_WORLD, MPI_STATUS_IGNORE);
 }
 
 /* Rank 1 sends nothing before this call, so a call that waits for its message must have returned. */
@@ -71,12 +90,14 @@ static void send_local_message(enum kind kind) {
     (kind == SYNCHRONOUS ? MPI_Ssend : MPI_Send)(payload, kind == LONG ? LONG_LENGTH : 1, MPI_BYTE, 0, LOCAL_TAG, MPI_COMM_WORLD);
 }
 
-static void exchange_locally(double start_time) {
+static void exchange_locally(void) {
+    MPI_Barrier(site_communicator);
+    double start_time = MPI_Wtime();
     for (int is_last = 0; !is_last;) {
         for (enum kind kind = 0; kind < KIND_COUNT; kind++) {
             double call_time = MPI_Wtime();
             (rank == 0 ? receive_local_message : send_local_message)(kind);
-            is_last = MPI_Wtime() > start_time + LOCAL_END_S;
+            is_last = MPI_Wtime() > start_time + LOCAL_DURATION_S;
             MPI_Allreduce(MPI_IN_PLACE, &is_last, 1, MPI_INT, MPI_LOR, site_communicator);
             double duration = MPI_Wtime() - call_time;
             if (duration > MAX_ROUND_TRIP_S) fprintf(stderr, "the exchange of kind %d took %.1f s\n", kind, duration);
@@ -85,11 +106,8 @@ static void exchange_locally(double start_time) {
     }
 }
 
-static void receive_backlog(void) {
-    int is_complete, is_found;
-    MPI_Request request;
-    MPI_Issend(NULL, 0, MPI_BYTE, size - 1, OUTAGE_TAG, MPI_COMM_WORLD, &request);
-    usleep(200000);
+static void receive_backlog(MPI_Request request) {
+    int is_complete, is_found, is_last = 1;
     MPI_Test(&request, &is_complete, MPI_STATUS_IGNORE);
     CHECK(!is_complete && "the outage has lasted until now");
     for (int index = 0; index < RECORD_COUNT; index++) {
@@ -100,20 +118,22 @@ static void receive_backlog(void) {
     }
     for (int index = 0; index < FIELD_COUNT; index++) MPI_Recv(payload, 8, MPI_BYTE, size - 1, 0, field_communicator, MPI_STATUS_IGNORE);
     MPI_Wait(&request, MPI_STATUS_IGNORE);
+    MPI_Send(&is_last, 1, MPI_INT, size - 2, PING_TAG, MPI_COMM_WORLD);
 }
 
 int main(void) {
     start_test(MPI_THREAD_SINGLE);
-    double start_time = MPI_Wtime();
     MPI_Comm_dup(MPI_COMM_WORLD, &field_communicator);
     MPI_Comm_split(MPI_COMM_WORLD, rank < size / 2, 0, &site_communicator);
     if (rank == size - 1) send_backlog();
-    if (rank < 2) {
-        /* An earlier receive of the notice would demand the backlog. */
-        while (MPI_Wtime() < start_time + LOCAL_START_S) usleep(10000);
-        if (rank == 0) MPI_Recv(NULL, 0, MPI_BYTE, size - 1, NOTICE_TAG, MPI_COMM_WORLD, MPI_STATUS_IGNORE);
-        exchange_locally(start_time);
+    if (rank == size - 2) receive_pings();
+    if (rank == 1) exchange_locally();
+    if (rank == 0) {
+        MPI_Request request = wait_for_outage();
+        /* A receive before the notice's arrival would demand the backlog. */
+        MPI_Recv(NULL, 0, MPI_BYTE, size - 1, NOTICE_TAG, MPI_COMM_WORLD, MPI_STATUS_IGNORE);
+        exchange_locally();
+        receive_backlog(request);
     }
-    if (rank == 0) receive_backlog();
     return finish_test();
 }
