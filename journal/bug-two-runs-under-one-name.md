@@ -13,4 +13,4 @@ A rank that returns after `failure_timeout` is refused if another run has begun 
 
 **Cost.** After the loss of all nodes, a submission with other rank counts now waits for `failure_timeout`, like one with equal counts.
 
-**Test.** `submission_with_other_rank_counts_waits_beside_a_paused_run_and_is_refused_when_that_resumes`.
+**Tests.** `submission_with_other_rank_counts_waits_beside_a_paused_run_and_is_refused_when_that_resumes`, `run_that_resumes_after_the_failure_timeout_does_not_continue_beside_its_successor`.

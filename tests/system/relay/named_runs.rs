@@ -239,3 +239,39 @@ fn failure_of_a_run_fires_its_alert_after_a_success_with_other_rank_counts() {
     wait_until(|| relays.iter().all(|relay| list_series(relay) == [r#"farlink_verdicts{run="member"} 1.0"#]));
     assert_alerts(&relays, "FarlinkRunFailed", &[json!(r#"{alertname="FarlinkRunFailed",run="member"}"#)]);
 }
+
+#[test]
+fn run_that_resumes_after_the_failure_timeout_does_not_continue_beside_its_successor() {
+    let mut deployment = Deployment::new([1, 1], [1, 1]);
+    deployment.job.failure_timeout = Duration::from_secs(10);
+    let relays = deployment.start_relays();
+    let sites = start_member_processes(&mut deployment);
+    signal_sites(&sites, Signal::STOP);
+    wait_until(|| (0..2).all(|relay| deployment.get_status(relay).run_names.iter().all(|run| !run.is_running)));
+    let successor = with_run(&mut deployment, "member", [2, 1], join_ranks);
+    signal_sites(&sites, Signal::CONT);
+    wait_until(|| relays.iter().all(|relay| relay.read_log().contains("another running process is attached as rank")));
+    for relay in 0..2 {
+        let running = deployment.get_status(relay).run_names.into_iter().filter(|run| run.is_running);
+        assert_eq!(Vec::from_iter(running.map(|run| run.rank_counts)), [[2, 1]]);
+    }
+    successor[0].transfer_message(&successor[2]);
+    finalize_ranks(successor);
+}
+
+#[test]
+fn alerts_on_a_silent_rank_and_a_failed_start_have_the_run_name() {
+    let mut deployment = Deployment::new([1, 1], [1, 1]);
+    let relays = [0, 1].map(|relay| deployment.start_relay_with(&deployment.job, relay, &["--metrics", "0"]));
+    let mut ranks = with_run(&mut deployment, "warm", [1, 1], join_ranks);
+    deployment.wait_for_command_output(&["status", "--run", "warm"], "HEALTHY: running");
+    drop(ranks.pop());
+    with_run(&mut deployment, "cold", [1, 1], |deployment| deployment.report_early_exit(0, "exit status: 3"));
+    for (metric, alert, run) in
+        [("silent_ranks", "FarlinkRanksSilent", "warm"), ("start_failed", "FarlinkStartFailed", "cold")]
+    {
+        let line = format!("farlink_{metric}{{run=\"{run}\"}} 1.0");
+        wait_until(|| relays.iter().all(|relay| relay.fetch_metrics().contains(&line)));
+        assert_alerts(&relays, alert, &[json!(format!("{{alertname=\"{alert}\",run=\"{run}\"}}"))]);
+    }
+}
