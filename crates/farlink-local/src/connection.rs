@@ -125,6 +125,11 @@ impl Connection {
         stream.iter_sockets().collect()
     }
 
+    #[cfg(test)]
+    pub(crate) fn get_stream_buffer_size(&self) -> usize {
+        if let Transport::Tcp(stream) = &self.transport { stream.get_buffer_size() } else { 0 }
+    }
+
     pub(crate) fn is_tcp(&self) -> bool {
         matches!(self.transport, Transport::Tcp(_))
     }

@@ -5,6 +5,7 @@
 //! the peer may lack, and then everything from there. It reads from all sockets, and skips the bytes that it already has.
 //! So either side may dial or close a socket at any time, without agreement.
 
+mod buffer_pool;
 mod segment_limit;
 mod stall;
 
@@ -16,6 +17,7 @@ use std::time::{Duration, Instant};
 use farlink_proto::is_small_segment_size;
 use socket2::Socket;
 
+use self::buffer_pool::BufferPool;
 pub(crate) use self::segment_limit::SegmentLimit;
 pub(crate) use self::stall::{Directions, MIN_STALL_DURATION, StallTimer};
 use super::socket::{PeerSocket, SocketStatus, estimate_outage_start, read_socket_status, set_keepalive};
@@ -33,7 +35,6 @@ const MAX_RECORD_SIZE: usize = PREFIX_SIZE + MAX_RECORD_LENGTH;
 const INPUT_SIZE: usize = 4 * MAX_RECORD_SIZE;
 /// The size from which a block of output takes no further record. Output is released in whole blocks.
 const BLOCK_SIZE: usize = 4096;
-const MAX_SPARE_BLOCK_COUNT: usize = 8;
 /// The retained bytes above which no record is accepted. Acknowledgments are exempt, or two full sides would deadlock.
 const WINDOW_SIZE: u64 = 1 << 20;
 /// The number of received bytes that are acknowledged at once. Fewer wait for a record in the other direction, or for
@@ -44,11 +45,13 @@ const REPLACED_KEEPALIVE_DURATION: Duration = Duration::from_secs(4);
 /// The most blocks in one system call.
 const BLOCKS_PER_WRITE: usize = 16;
 
+static SPARE_BLOCKS: BufferPool = BufferPool::new();
+static SPARE_INPUTS: BufferPool = BufferPool::new();
+
 /// The output that the peer has not acknowledged.
 #[derive(Default)]
 struct Output {
     blocks: VecDeque<Vec<u8>>,
-    spare_blocks: Vec<Vec<u8>>,
     /// The stream offsets of the first block's start and the last block's end.
     start_offset: u64,
     end_offset: u64,
@@ -58,7 +61,7 @@ impl Output {
     /// Appends `prefix`, and returns the `length` bytes after it.
     fn append_record(&mut self, prefix: u32, length: usize) -> &mut [u8] {
         if self.blocks.back().is_none_or(|block| block.len() >= BLOCK_SIZE) {
-            self.blocks.push_back(self.spare_blocks.pop().unwrap_or_default());
+            self.blocks.push_back(SPARE_BLOCKS.take_buffer());
         }
         self.end_offset += (PREFIX_SIZE + length) as u64;
         let block = self.blocks.back_mut().expect("a block has room");
@@ -72,10 +75,8 @@ impl Output {
     fn release_blocks(&mut self, offset: u64) {
         while let Some(mut block) = self.blocks.pop_front_if(|block| self.start_offset + block.len() as u64 <= offset) {
             self.start_offset += block.len() as u64;
-            if self.spare_blocks.len() < MAX_SPARE_BLOCK_COUNT {
-                block.clear();
-                self.spare_blocks.push(block);
-            }
+            block.clear();
+            SPARE_BLOCKS.add_buffer(block);
         }
     }
 
@@ -111,6 +112,9 @@ impl Input {
 
     /// Returns the free part, which completes any record. The buffer grows only after a read has filled it.
     fn get_free_space(&mut self) -> &mut [u8] {
+        if self.bytes.is_empty() {
+            self.bytes = SPARE_INPUTS.take_buffer();
+        }
         if self.end == self.bytes.len() {
             self.bytes.resize((4 * self.bytes.len()).clamp(INPUT_SIZE / 256, INPUT_SIZE), 0);
         }
@@ -119,6 +123,14 @@ impl Input {
             (self.start, self.end) = (0, self.end - self.start);
         }
         &mut self.bytes[self.end..]
+    }
+
+    /// Gives up the buffer if it has no content.
+    fn release_buffer(&mut self) {
+        if self.start == self.end && !self.bytes.is_empty() {
+            (self.start, self.end) = (0, 0);
+            SPARE_INPUTS.add_buffer(std::mem::take(&mut self.bytes));
+        }
     }
 }
 
@@ -257,7 +269,10 @@ impl RecordStream {
         }
         let offsets = [self.input.end_offset, self.output.end_offset];
         if !is_awaited && self.checked_offsets == Some(offsets) {
-            self.check_start_time = None;
+            // The last bytes may stay unacknowledged for good, in a block that has held a long record.
+            if self.check_start_time.take().is_some() {
+                self.output.blocks.iter_mut().for_each(Vec::shrink_to_fit);
+            }
             return;
         }
         self.check_start_time.get_or_insert_with(Instant::now);
@@ -279,6 +294,11 @@ impl RecordStream {
     /// Closes the sockets without an outage. The stream continues if either side adds another.
     pub(crate) fn close_sockets(&mut self) {
         self.sockets.clear();
+    }
+
+    #[cfg(test)]
+    pub(crate) fn get_buffer_size(&self) -> usize {
+        self.output.blocks.iter().map(Vec::capacity).sum::<usize>() + self.input.bytes.capacity()
     }
 
     pub(crate) fn has_socket(&self) -> bool {
@@ -370,7 +390,7 @@ impl RecordStream {
     fn read_socket(&mut self) {
         let Some(index) = self.sockets.iter().position(|entry| entry.is_readable) else {
             self.has_input = false;
-            return;
+            return self.input.release_buffer();
         };
         let had_end_offsets = self.sockets[index].has_end_offsets();
         match self.sockets[index].read_bytes(&mut self.input) {

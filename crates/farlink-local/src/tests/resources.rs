@@ -1,4 +1,4 @@
-//! The sockets and packets of the failure detector and of idle pairs.
+//! The sockets, packets and buffers of the failure detector and of idle pairs.
 
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
@@ -29,6 +29,22 @@ fn idle_pairs_send_no_packets() {
         // Each rank sends eight probes of at most four segments in 2 s. Keepalives would add at least 1,104.
         wait_until(|| count_segments() < u64::from(RANK_COUNT) * 8 * 4);
         pairs.for_each(|(source, destination)| assert_delivery(&endpoints, destination, source));
+    });
+}
+
+#[test]
+fn root_keeps_no_buffer_for_each_peer_of_a_gather_and_a_scatter() {
+    const RANK_COUNT: u32 = 32;
+    let endpoints = start_separate_hosts(RANK_COUNT, TEST_TIMEOUT);
+    for (source, destination) in (1..RANK_COUNT).flat_map(|rank| [(rank, 0), (0, rank)]) {
+        post_send(&endpoints[source as usize], destination, Layout::BYTES, vec![7; 1 << 20]);
+        let receiver = &endpoints[destination as usize];
+        assert!(wait_result(receiver, &post_receive(receiver, source)).unwrap() == vec![7; 1 << 20]);
+    }
+    // Only the two streams of the ring are not idle.
+    wait_until(|| {
+        let state = endpoints[0].core.lock_state();
+        state.connections.iter().filter(|(_, connection)| connection.get_stream_buffer_size() > 8192).count() <= 2
     });
 }
 
