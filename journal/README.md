@@ -160,6 +160,7 @@ Decisions:
 - [The local path](local-path.md)
 - [A failure detector with bounded work](bounded-failure-detector.md)
 - [A dial without a free descriptor excluded a healthy peer](bug-dial-without-a-descriptor.md)
+- [The root of a gather kept 1 MiB for each peer](bug-buffers-of-idle-streams.md)
 - [Idle pairs sent keepalives for the rest of the run](bug-keepalives-of-idle-pairs.md)
 - [The native channel](native-channel.md)
 

@@ -46,6 +46,9 @@ the sockets of answered probes stay open while answers are late, and the test ga
 **The simulation** now has a processor for each host, with costs that stand for 240 ranks a core. The released detector saturates it from the start, with 6,000 to 13,000 sockets instead of 430, and never recovers. The model also
 found a leak in the new one: each backup observer's first round was free, which kept a cyclic placement saturated with 875 handshakes a second. With tokens for that round, both placements are idle 5 to 9 s after the fault.
 
+**Exits.** With the first version, the reported exits of all 64 ranks of a host took 7.5 s to become known: each dial waited for 1 s of refusals, and the next had no token. Returning tokens gave 5 to 7 s.
+Now the failure of a range's first rank fills the window without tokens, and only the first exit on a host waits. That takes 1.8 s.
+
 ## What it costs
 
 - The observers are told outside the budget, because they must start their timeouts in time. A rank whose answers all take 0.6 s therefore sends 4.5 times its usual probes, the maximum; at 3 s it is 1.9 times, and up to 0.5 s nothing more.
@@ -53,5 +56,6 @@ found a leak in the new one: each backup observer's first round was free, which 
 - Dials that have no answer are repeated every 0.3 s instead of 0.1 s, if a rank has more than four.
 
 **Tests.** `site_recovers_from_a_cut_of_a_third_of_its_hosts`, `site_recovers_from_late_answers_of_all_ranks`, `bounded_probes_find_the_end_of_any_loss`, `live_host_or_rank_among_lost_ones_is_not_excluded`,
-`hosts_that_stop_at_different_times_have_their_own_timeouts`, `pause_of_exactly_the_timeout_behind_a_lost_rank_is_no_failure_after_an_overload`, `isolated_ranks_dial_a_bounded_number_of_peers` and
+`hosts_that_stop_at_different_times_have_their_own_timeouts`, `pause_of_exactly_the_timeout_behind_a_lost_rank_is_no_failure_after_an_overload`, `isolated_ranks_dial_a_bounded_number_of_peers`,
+`reported_exits_of_a_whole_host_become_known_together` and
 `site_on_a_slow_network_stops_dialing_after_a_short_cut`.

@@ -20,4 +20,9 @@ That verdict still occurs with the fix: in 1 of 30 runs, six at a time on four c
 Each run had a thread that was never found in `epoll_wait` for 3.1 to 8.5 s: it was runnable, or waited for the shared address space or descriptor table.
 So the likely cause is a rank that got no processor for longer than the test's timeout of 3 s. No failing run was sampled.
 
+**The cause, traced.** With 24 copies on two cores, the test failed in 33 of 48 runs, and in 21 of 48 with the [bounded detector](bounded-failure-detector.md). Each rank then logged its own stalls. Of eleven traced failures,
+all were within a host, and in eight the excluded rank had itself not run for 3.1 to 26 s, which is above the test's timeout. Most were low ranks, which run while the test's one process still starts the others.
+In the other three, no stall exceeded 2.8 s. A handshake over a Unix socket needs two turns of each rank and ended no silence, so shorter stalls could add up. Its proofs now count as input, like those over TCP.
+With 30 copies on six cores, neither version failed in 90 runs.
+
 **Test.** `messages_over_shared_memory_restart_the_timeout_of_a_probe`.

@@ -129,6 +129,8 @@ pub(crate) struct Connector {
     relay_queries: Option<Vec<u32>>,
     retry_time: Option<Instant>,
     pacer: DialPacer,
+    /// The time and the host of the last [`Outcome::Refused`] over TCP.
+    last_exit: Option<(Instant, [u8; 8])>,
     /// Whether the exhaustion of descriptors has been printed.
     has_reported_limit: bool,
     /// Results for the caller to drain.
@@ -162,6 +164,7 @@ impl Connector {
             relay_queries: None,
             retry_time: None,
             pacer: DialPacer::default(),
+            last_exit: None,
             has_reported_limit: false,
             outcomes: Vec::new(),
             observations: Vec::new(),
@@ -447,10 +450,16 @@ impl Connector {
         if is_confirmed || targets.iter().all(|target| target.has_refused) {
             let (start_time, count) = refusals.get_or_insert_with(|| (Instant::now(), 0));
             // The count keeps a stall of this rank from ending the wait before a question has been sent.
-            if *count > RETRIES_PER_RELAY_QUERY && start_time.elapsed() >= REFUSAL_TIMEOUT {
-                if *is_excluded {
-                    return self.update_dial(peer, Vec::new());
-                }
+            let is_overdue = *count > RETRIES_PER_RELAY_QUERY && start_time.elapsed() >= REFUSAL_TIMEOUT;
+            // A search dials the ranks of a host in turn, and only the first of those that exit together needs the wait.
+            let host_id = self.directory.find_contact(peer).expect("a dialed rank has a contact").host_id;
+            let follows_exit =
+                self.last_exit.is_some_and(|(time, id)| id == host_id && time.elapsed() < REFUSAL_TIMEOUT);
+            if *is_excluded && (is_overdue || follows_exit) {
+                self.last_exit = Some((Instant::now(), host_id));
+                return self.update_dial(peer, Vec::new());
+            }
+            if is_overdue {
                 *start_time = Instant::now();
                 self.outcomes.push(Outcome::Reset(peer));
             }
@@ -473,7 +482,10 @@ fn observe_handshake(
     pacer: &mut DialPacer,
     observations: &mut Vec<Observation>,
 ) {
-    if handshake.is_unix || handshake.is_size_test || handshake.is_connecting() {
+    if handshake.is_unix {
+        return observations.extend(is_verified.then(|| Observation::Input(handshake.peer, Instant::now())));
+    }
+    if handshake.is_size_test || handshake.is_connecting() {
         return;
     }
     let Some(status) = read_socket_status(&handshake.socket) else { return };

@@ -306,7 +306,6 @@ impl Monitor {
 
     /// Forgets a failed rank. It may have been the successor, so the next one is probed at once.
     pub(crate) fn record_failure(&mut self, rank: u32) {
-        self.search.record_failure(self.get_distance(rank));
         self.forget_rank(rank);
         self.is_probe_due |= self.probed_successor.is_none();
     }

@@ -165,13 +165,6 @@ impl Search {
         self.ranges.retain(|range| !range.distances.is_empty());
     }
 
-    /// Ends the probe of a failed rank. That was no false alarm, so its token is returned.
-    pub(crate) fn record_failure(&mut self, distance: u32) {
-        if self.probes.remove(&distance).is_some() {
-            self.refill_time = self.refill_time.checked_sub(TOKEN_INTERVAL).unwrap_or(self.refill_time);
-        }
-    }
-
     /// Extends the timeouts of the ranges by a stall of this rank: wholly while their hosts have not been visited.
     pub(crate) fn exclude_stall(&mut self, stall: &Range<Instant>) {
         for range in &mut self.ranges {
@@ -209,17 +202,17 @@ impl Search {
     /// Starts the probes that the limits allow. Only distances for which `is_live` holds are probed.
     pub(crate) fn run_round(&mut self, now: Instant, is_live: impl Fn(u32) -> bool) -> SearchRound {
         let mut round = SearchRound::default();
-        self.ranges.retain_mut(|range| {
-            range
-                .distances
-                .clone()
-                .find(|distance| is_live(*distance))
-                .map(|start| range.distances.start = start)
-                .is_some()
-        });
-        for start in Vec::from_iter(self.ranges.iter().map(|range| range.distances.start)) {
-            round.started.extend(self.add_probe(start, now, Duration::ZERO).then_some(start));
+        for index in 0..self.ranges.len() {
+            let distances = &mut self.ranges[index].distances;
+            let start = distances.clone().find(|distance| is_live(*distance)).unwrap_or(distances.end);
+            // A failure is no false alarm, and the next ranks may have exited too, so their probes need no tokens.
+            let has_failure = std::mem::replace(&mut distances.start, start) != start;
+            let free_count = if has_failure { MAX_PROBE_COUNT.saturating_sub(self.probes.len()) } else { 0 };
+            for distance in distances.clone().filter(|distance| is_live(*distance)).take(free_count.max(1)) {
+                round.started.extend(self.add_probe(distance, now, Duration::ZERO).then_some(distance));
+            }
         }
+        self.ranges.retain(|range| !range.distances.is_empty());
         let mut served_count = 0;
         for index in 0..self.ranges.len() {
             let probe_count = self.count_permitted_probes(&self.ranges[index], now, round.started.len());

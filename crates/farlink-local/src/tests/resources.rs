@@ -104,3 +104,25 @@ fn rank_without_a_free_descriptor_does_not_exclude_its_peer() {
         assert_delivery(&endpoints, 2, 3);
     });
 }
+
+/// One probe in each round, or a wait of 1 s for each 16 refusals, would take 8 s or more.
+#[test]
+fn reported_exits_of_a_whole_host_become_known_together() {
+    const HOST_SIZE: u32 = 128;
+    let mut site = Site::bind_ranks(&Vec::from_iter((0..HOST_SIZE + 4).map(|rank| (rank + HOST_SIZE - 2) / HOST_SIZE)));
+    site.set_failure_timeout(10 * TEST_TIMEOUT);
+    let (reported_exits, exited_ranks) = (site.reported_exits.clone(), 2..HOST_SIZE + 2);
+    let mut endpoints = site.start_ranks();
+    assert_delivery(&endpoints, 1, 2);
+    // No rank of the host lives to see the exit of another.
+    let exited_endpoints = Vec::from_iter(endpoints.drain(2..HOST_SIZE as usize + 2));
+    let mut states = Vec::from_iter(exited_endpoints.iter().map(|endpoint| endpoint.core.lock_state()));
+    states.iter_mut().for_each(|state| state.protocol.stop_protocol());
+    drop(states);
+    drop(exited_endpoints);
+    let start = Instant::now();
+    reported_exits.lock().extend(exited_ranks.clone());
+    let has_failed = |rank| endpoints[0].core.lock_state().protocol.get_membership().has_failed(rank);
+    wait_until(|| exited_ranks.clone().all(has_failed));
+    assert!(start.elapsed() < Duration::from_secs(7), "{:?}", start.elapsed());
+}
