@@ -38,7 +38,7 @@ pub(crate) struct Budget {
     pub control: u64,
     /// For each other site: the memory of routed control frames that wait for the rate limit.
     pub control_lane: u64,
-    /// Replaces `wide_area_window` while either direction of the link uses QUIC.
+    /// Replaces `wide_area_window` in a direction that uses QUIC.
     udp_window: u64,
     link_count: u64,
 }
@@ -93,6 +93,12 @@ impl Budget {
 
     pub fn get_udp_window(&self) -> u64 {
         self.udp_window
+    }
+
+    /// Returns the memory for the unread datagrams of one other site, beside `outbound_window` and `delivery_bytes`. The three
+    /// share three quarters of the memory, which exceeds the greatest window and `delivery` together.
+    pub fn compute_socket_limit(&self, outbound_window: u64, delivery_bytes: u64) -> u64 {
+        ((self.memory * 3 / 4).saturating_sub(delivery_bytes) / self.link_count).saturating_sub(outbound_window)
     }
 
     /// Returns the memory that routed control frames may use on one connection, while they use `charged_memory` on all.

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use super::rate::{FastController, Feedback, MIN_SLOW_CHUNK_LENGTH, RateControl, SLOW_CAPACITY, SlowController};
+use super::sizing::UdpTraffic;
 use crate::Time;
 use crate::relay::context::Context;
 use crate::wire::frame::{BIG_PACKET_LENGTH, MAX_PAYLOAD_LENGTH};
@@ -72,8 +73,7 @@ pub(super) struct LinkEstimate {
     unreported_count: usize,
     segment_size: Option<u32>,
     max_chunk_length: u64,
-    /// Whether either direction has lately carried a transfer over QUIC.
-    has_udp_traffic: bool,
+    udp_traffic: UdpTraffic,
     probe_round_trip_time: Duration,
     activity_time: Time,
 }
@@ -92,7 +92,7 @@ impl LinkEstimate {
             unreported_count: 0,
             segment_size: None,
             max_chunk_length: MAX_PAYLOAD_LENGTH as u64,
-            has_udp_traffic: false,
+            udp_traffic: UdpTraffic::default(),
             probe_round_trip_time: Duration::ZERO,
             activity_time: Time(0),
         }
@@ -161,12 +161,12 @@ impl LinkEstimate {
         now - self.activity_time < self.get_round_duration()
     }
 
-    pub fn has_udp_traffic(&self) -> bool {
-        self.has_udp_traffic
+    pub fn get_udp_traffic(&self) -> UdpTraffic {
+        self.udp_traffic
     }
 
-    pub fn set_udp_traffic(&mut self, has_udp_traffic: bool) {
-        self.has_udp_traffic = has_udp_traffic;
+    pub fn set_udp_traffic(&mut self, udp_traffic: UdpTraffic) {
+        self.udp_traffic = udp_traffic;
     }
 
     pub fn is_slow(&self) -> bool {

@@ -25,6 +25,7 @@ pub(super) use self::stream_count::MIN_STREAM_COUNT;
 use self::stream_count::StreamCount;
 use super::estimate::LinkEstimate;
 use super::peer::{Peer, StreamPolicy};
+use super::sizing::UdpTraffic;
 use crate::relay::api::RelayEvent;
 use crate::relay::context::Context;
 use crate::wire::hop::StreamCounts;
@@ -34,7 +35,7 @@ use crate::{BIG_PACKET_LENGTH, CongestionControl, MAX_PAYLOAD_LENGTH, TcpSample,
 pub const MAX_UDP_STREAM_COUNT: usize = 64;
 /// A relay has at most one QUIC stream for this much of its memory. Each takes about a tenth of it, and a partial frame.
 const UDP_STREAM_MEMORY: u64 = 1 << 20;
-/// The windows stay those of QUIC for this long after its last payload has arrived, which outlasts a relay's delay.
+/// The inbound window stays that of QUIC for this long after its last payload has arrived, which outlasts a relay's delay.
 const UDP_INPUT_HOLD_DURATION: Duration = Duration::from_secs(1);
 const UPDATE_INTERVAL: Duration = Duration::from_millis(45);
 /// Busy streams are sampled at this interval.
@@ -308,8 +309,8 @@ impl LinkTransport {
             _ => StreamPolicy::Tcp,
         };
         self.policy = policy;
-        let has_udp_input = self.udp_input_time.is_some_and(|time| now - time < UDP_INPUT_HOLD_DURATION);
-        estimate.set_udp_traffic(self.uses_udp || has_udp_input);
+        let is_inbound = self.udp_input_time.is_some_and(|time| now - time < UDP_INPUT_HOLD_DURATION);
+        estimate.set_udp_traffic(UdpTraffic { is_outbound: self.uses_udp, is_inbound });
         peers.iter_mut().for_each(|peer| peer.get_streams_mut().set_policy(policy));
         estimate.set_max_chunk_length(self.compute_max_chunk_length(context, estimate, policy));
         self.uses_udp != old_choice.0

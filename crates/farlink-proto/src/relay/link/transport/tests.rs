@@ -67,8 +67,8 @@ fn one_fast_stream_shows_spare_streams_until_it_is_old_or_packets_are_lost() {
 }
 
 #[test]
-fn udp_traffic_in_either_direction_selects_the_quic_windows() {
-    let has_udp_traffic = |setting, input_age: Option<Duration>| {
+fn udp_traffic_in_each_direction_selects_its_quic_window() {
+    let list_udp_directions = |setting, input_age: Option<Duration>| {
         let mut context = Context::create_example();
         std::sync::Arc::make_mut(&mut context.job).bulk_transport = setting;
         let (mut estimate, mut transport) = (LinkEstimate::new(&context, 1), LinkTransport::new(&context, 1));
@@ -77,10 +77,11 @@ fn udp_traffic_in_either_direction_selects_the_quic_windows() {
         }
         let now = Time(0) + input_age.unwrap_or(UPDATE_INTERVAL);
         transport.update_protocol(now, &mut context, &mut estimate, &mut [Peer::new(2)], false, || 0);
-        estimate.has_udp_traffic()
+        let UdpTraffic { is_outbound, is_inbound } = estimate.get_udp_traffic();
+        [is_outbound, is_inbound]
     };
-    assert!(has_udp_traffic(BulkTransport::Udp, None));
-    assert!(!has_udp_traffic(BulkTransport::Auto, None));
-    assert!(has_udp_traffic(BulkTransport::Auto, Some(UDP_INPUT_HOLD_DURATION / 2)));
-    assert!(!has_udp_traffic(BulkTransport::Auto, Some(UDP_INPUT_HOLD_DURATION)));
+    assert_eq!(list_udp_directions(BulkTransport::Udp, None), [true, false]);
+    assert_eq!(list_udp_directions(BulkTransport::Auto, None), [false, false]);
+    assert_eq!(list_udp_directions(BulkTransport::Auto, Some(UDP_INPUT_HOLD_DURATION / 2)), [false, true]);
+    assert_eq!(list_udp_directions(BulkTransport::Auto, Some(UDP_INPUT_HOLD_DURATION)), [false, false]);
 }
