@@ -181,6 +181,21 @@ fn link_that_loses_only_udp_packets_keeps_near_the_better_transport() {
 }
 
 #[test]
+fn lossy_link_stays_on_tcp_if_the_quic_window_is_too_small() {
+    let text = r#"relay_memory = "16 MiB"
+        site = [{ name = "a", ranks = 4, start_delay = "4s" }, { name = "b", ranks = 4, start_delay = "4s" }]
+        link = { rate = "1 Gbps", round_trip = "100ms", loss = 0.002 }
+        workload = { exchanges = 4, bytes = "150 MB", pairs = 8, control_messages = 0 }"#;
+    run_seeds(3, |seed| {
+        let [auto_sum, tcp_sum] = ["auto", "tcp"].map(|name| {
+            list_floor_ratios(&simulate_text(seed, &format!("bulk_transport = '{name}'\n{text}"))).iter().sum::<f64>()
+        });
+        println!("{auto_sum:.1} {tcp_sum:.1}");
+        assert!(auto_sum < 1.25 * tcp_sum, "seed {seed}: {auto_sum:.1} floors, and {tcp_sum:.1} over TCP");
+    });
+}
+
+#[test]
 fn link_returns_to_udp_when_it_passes_again() {
     let text = include_str!("../../../scenarios/transport-change.toml");
     run_seeds(3, |seed| {

@@ -11,7 +11,7 @@ const SAMPLE_COUNT: usize = 20;
 const RATE_LIFETIME: Duration = Duration::from_secs(60);
 const MAX_DOUBLING_COUNT: u32 = 4;
 /// UDP is slower if it delivers less than this fraction of TCP's rate.
-const MIN_UDP_FRACTION: f64 = 0.8;
+pub(super) const MIN_UDP_FRACTION: f64 = 0.8;
 /// Without a rate of TCP, that gets a trial when UDP delivers less than this fraction of the link's best rate.
 const MIN_PEAK_FRACTION: f64 = 0.6;
 /// It also gets one after this many rates of UDP, and then at four times the interval, because UDP may have been limited from

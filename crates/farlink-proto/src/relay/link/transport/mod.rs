@@ -16,7 +16,7 @@ use std::time::Duration;
 
 use farlink_config::{BulkTransport, Job};
 
-use self::comparison::Comparison;
+use self::comparison::{Comparison, MIN_UDP_FRACTION};
 pub(super) use self::loss::PacketCounts;
 use self::loss::{LossFilter, UdpLoss};
 use self::slow_start::{SlowStart, Transfer};
@@ -287,7 +287,7 @@ impl LinkTransport {
         self.needs_udp_control = self.loss_hold_count > 0 && estimate.estimate_capacity() > MIN_UDP_CONTROL_CAPACITY;
         let old_choice = (self.uses_udp, self.reason);
         if context.job.bulk_transport == BulkTransport::Auto {
-            self.select_protocol(now, estimate, peers);
+            self.select_protocol(now, context, estimate, peers);
         }
         if (self.uses_udp, self.reason) != old_choice {
             context.push_event(RelayEvent::TransportChanged { site: self.site, status: self.get_status(now) });
@@ -368,19 +368,24 @@ impl LinkTransport {
         }
     }
 
-    fn select_protocol(&mut self, now: Time, estimate: &LinkEstimate, peers: &[Peer]) {
+    fn select_protocol(&mut self, now: Time, context: &Context, estimate: &LinkEstimate, peers: &[Peer]) {
         // More streams remove a limit of the window at no cost.
         let is_limited = self.find_stream_limit() > Some(StreamLimit::Window) || self.tcp_count.is_exhausted(now);
         let has_idle_restart = self.get_congestion_control() == Some(CongestionControl::LossBasedWithIdleRestart);
         let has_udp_stream = iter_live_peers(peers).any(|peer| peer.get_streams().count_streams(true) > 0);
         self.needs_udp_streams |= is_limited || has_idle_restart;
+        // QUIC's smaller window limits its rate, which therefore needs no measurement.
+        let site_window = context.budget.get_udp_window() * estimate.get_controller().get_serving_count() as u64;
+        let is_window_short = !self.uses_udp
+            && (site_window as f64)
+                < MIN_UDP_FRACTION * estimate.estimate_capacity() * estimate.get_path_round_trip().as_secs_f64();
         self.reason = match () {
             () if estimate.is_slow() || !estimate.has_usual_heartbeats() => TransportReason::SlowLink,
             () if !is_limited && !has_idle_restart => TransportReason::TcpSuffices,
             () if !has_udp_stream && iter_live_peers(peers).any(|peer| peer.is_udp_blocked(now)) => {
                 TransportReason::UdpBlocked
             }
-            () if self.comparison.is_udp_slower(now) => TransportReason::UdpSlower,
+            () if self.comparison.is_udp_slower(now) || (is_limited && is_window_short) => TransportReason::UdpSlower,
             () if self.comparison.has_tcp_trial(now) => TransportReason::TcpTrial,
             () if !is_limited => TransportReason::SlowStart,
             () => TransportReason::TcpLimited,

@@ -38,7 +38,7 @@ pub enum TransportReason {
     SlowStart,
     /// QUIC avoids the `stream_limit` of TCP.
     TcpLimited,
-    /// QUIC has delivered less than TCP.
+    /// QUIC has delivered less than TCP, or its window permits only less.
     UdpSlower,
     /// TCP is being measured, because QUIC may deliver less.
     TcpTrial,
