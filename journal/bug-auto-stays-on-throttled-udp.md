@@ -9,7 +9,7 @@ into and out of the slow state: QUIC's collapse made the link slow, TCP restored
 
 **Fix.** Without a recent rate, TCP gets a *trial* of at most three rates, 2.7 s of backlog:
 
-- when QUIC delivers less than 0.6 of the link's best rate. The fall into the slow state counts as such a rate, and so does a loss of over 20% of QUIC's packets in four periods;
+- when QUIC delivers less than 0.65 of the link's best rate. A loss of over 20% of QUIC's packets in four periods without a queue counts as such a rate;
 - after 11 s of backlog over QUIC, and then at four times the interval, up to 12 minutes, for a limit that was there from the start.
 
 A slower QUIC is not used at all, also not for a slow start. It is tried again after 1 minute, and then at twice the interval, up to 16 minutes.
@@ -23,10 +23,19 @@ its sibling saw a good rate, and kept delaying frames on QUIC. A relay's own los
 | 0.2% loss, and 40% of UDP lost from the third exchange | 23.9 | Not run | 27.2 | 24.8 |
 | 0.2% loss, and 10% of UDP lost from the start | 24.1 | Not run | 28.8 | 28.8 |
 
-On real processes, the step in which the limit begins took 2.2 and 2.8 s, and the next seven 0.96 to 1.26 s (one run of each firewall, on a busy machine).
+On real processes, the step in which the limit begins took 5.8 and 3.6 s, and the next seven 0.96 to 1.48 s (one run of each firewall, on a busy machine).
+
+An independent, model-run test of this fix found two regressions:
+
+- The fall into the slow state had counted as a rate of QUIC too, which made those first steps 2.2 and 2.8 s. But a slowdown of the whole link causes it as well, and short transfers then stayed on TCP
+  for the whole minute of a trial: 62 floors instead of 39 for 30 simulated exchanges. That trigger is gone.
+- With a small `relay_memory`, [QUIC's smaller window](bug-quic-exceeds-relay-memory.md) made a lossy link 2.5 times as slow as TCP, and trials did not correct that, because each relay tries alone. A link now stays on TCP
+  while that delivers more than QUIC's window permits.
 
 **Cost.** A link on which QUIC is better carries 2.7 s of each trial over TCP: five times in the first half hour of backlog, and then once in 12 minutes.
 
-**Limit.** The simulator has random loss of UDP, but no policer of UDP alone. Transfers that are shorter than five round trips yield no rate, so only a heavy loss or the slow state moves those to TCP.
+**Limit.** The simulator has random loss of UDP, but no policer of UDP alone. Transfers of up to about ten round trips yield no rate, so only a loss of over 20% moves those to TCP: with 12 to 15%, they took 1.8 to 2.8 times TCP's time.
+That is open. A rate from the bytes and the busy time of whole transfers would cover them.
 
-**Tests.** `link_that_loses_only_udp_packets_keeps_near_the_better_transport`, `drop_of_the_udp_rate_starts_a_trial_of_tcp`, `trials_of_the_slower_protocol_become_rare`.
+**Tests.** `link_that_loses_only_udp_packets_keeps_near_the_better_transport`, `brief_slowdown_of_the_link_leaves_short_transfers_on_udp`,
+`lossy_link_stays_on_tcp_if_the_quic_window_is_too_small`, `known_issue_short_transfers_stay_on_udp_that_loses_less_than_a_fifth`, `drop_of_the_udp_rate_starts_a_trial_of_tcp`, `trials_of_the_slower_protocol_become_rare`.

@@ -18,8 +18,8 @@ with 16 + 16 ranks. *Lossy* has 256 MiB, 150 ms, 1% loss and a cut of 1 s. *Many
 3. *The inbound window shrank too late.* It was lowered as the outbound one filled, but the peer had already used the earlier value.
 4. Nothing limited the QUIC streams by the memory: up to 64 for each peer.
 
-**Fix.** A confirmation now frees the sections (`Action::ReleaseOutput`). While either direction uses QUIC, both windows are fixed at a quarter of the memory less 4 MiB, and the inbound one counts twice. That replaces the
-rule that coupled them. A relay has at most one QUIC stream for each MiB.
+**Fix.** A confirmation now frees the sections (`Action::ReleaseOutput`). A direction that uses QUIC has a fixed window of a quarter of the memory less 4 MiB. The outbound window, the frames for the ranks and
+twice the inbound window share three quarters. A relay has at most one QUIC stream for each MiB.
 
 | Peak in MiB, each run | Lossy (bound 257) | Many peers (bound 65) |
 | --- | --- | --- |
@@ -30,6 +30,9 @@ rule that coupled them. A relay has at most one QUIC stream for each MiB.
 
 The 4 MiB followed from the third row: chunks below 128 KiB come from the heap, which kept 8 MiB free at that peak.
 
+An independent, model-run test found two faults in that version. QUIC in either direction shrank both windows, also those of TCP's frames. And below 51 MiB, unread frames could close the inbound window completely.
+Both are fixed. It also saw a relay with 32 MiB and eight peers exceed its bound by 2 to 6%, under TCP too, and by 22% before these changes. That is open, and its cause is not traced.
+
 **Rejected.** *Counting unreleased sections against the window* needs no new action. But if the releases are lost while heartbeats pass, the window closes with nothing unconfirmed, so no stall timer would run.
 *A controller on the measured memory* would cover every overhead, but reacts a window too late, which is cause 3 again. *Smaller socket buffers* would turn each scheduling delay into loss.
 
@@ -37,4 +40,5 @@ The 4 MiB followed from the third row: chunks below 128 KiB come from the heap, 
 
 **Cost.** With 256 MiB, a relay has 60 MiB in flight over QUIC instead of 80, or 96 on a long link. One relay alone therefore cannot fill a lossy link of 10 Gbps and 45 ms without a larger `relay_memory`. That is calculated, not timed.
 
-**Tests.** `confirmed_section_is_freed_before_its_release_arrives`, `confirmation_releases_the_output_of_a_quic_stream`, `full_quic_windows_leave_room_for_the_grants_and_the_process`.
+**Tests.** `confirmed_section_is_freed_before_its_release_arrives`, `confirmation_releases_the_output_of_a_quic_stream`, `full_quic_windows_leave_room_for_the_grants_and_the_process`,
+`quic_in_one_direction_leaves_the_tcp_window_of_the_other`.

@@ -13,7 +13,7 @@ const MAX_DOUBLING_COUNT: u32 = 4;
 /// UDP is slower if it delivers less than this fraction of TCP's rate.
 pub(super) const MIN_UDP_FRACTION: f64 = 0.8;
 /// Without a rate of TCP, that gets a trial when UDP delivers less than this fraction of the link's best rate.
-const MIN_PEAK_FRACTION: f64 = 0.6;
+const MIN_PEAK_FRACTION: f64 = 0.65;
 /// It also gets one after this many rates of UDP, and then at four times the interval, because UDP may have been limited from
 /// the start.
 const FIRST_TRIAL_INTERVAL: u32 = 12;

@@ -111,8 +111,6 @@ pub(super) struct LinkTransport {
     udp_loss: UdpLoss,
     loss_hold_count: u32,
     comparison: Comparison,
-    /// The highest capacity since the link was last slow or silent.
-    peak_capacity: f64,
     /// The newest sample of any TCP stream.
     tcp_sample: Option<TcpSample>,
     /// The highest recent delivery rate of one TCP stream, in bytes per second.
@@ -148,7 +146,6 @@ impl LinkTransport {
             udp_loss: UdpLoss::default(),
             loss_hold_count: 0,
             comparison: Comparison::default(),
-            peak_capacity: 0.0,
             tcp_sample: None,
             peak_stream_rate: 0.0,
             update_time: Time(0),
@@ -318,20 +315,12 @@ impl LinkTransport {
 
     /// Records what the present protocol delivers.
     fn compare_protocols(&mut self, now: Time, estimate: &LinkEstimate, peers: &[Peer], has_long_backlog: bool) {
-        let (round_duration, capacity) = (estimate.get_round_duration(), estimate.estimate_capacity());
-        // An outage says nothing about a protocol.
-        if !peers.iter().any(|peer| peer.get_session().has_recent_echo(now, STEADY_ROUND_COUNT * round_duration)) {
-            self.peak_capacity = 0.0;
-        } else if estimate.is_slow() || !estimate.has_usual_heartbeats() {
-            let peak_capacity = std::mem::take(&mut self.peak_capacity);
-            if self.policy != StreamPolicy::Tcp && peak_capacity > 0.0 {
-                self.comparison.record_collapse(now, peak_capacity, capacity);
-            }
-        } else {
-            self.peak_capacity = self.peak_capacity.max(capacity);
-            if has_long_backlog && now - self.idle_time > STEADY_ROUND_COUNT * round_duration {
-                self.comparison.add_sample(now, self.uses_udp, estimate.get_measurement().delivery_rate);
-            }
+        let steady_duration = STEADY_ROUND_COUNT * estimate.get_round_duration();
+        // An outage or a slow link says nothing about a protocol.
+        let is_heard = peers.iter().any(|peer| peer.get_session().has_recent_echo(now, steady_duration));
+        let is_fast = !estimate.is_slow() && estimate.has_usual_heartbeats();
+        if is_heard && is_fast && has_long_backlog && now - self.idle_time > steady_duration {
+            self.comparison.add_sample(now, self.uses_udp, estimate.get_measurement().delivery_rate);
         }
     }
 
@@ -355,10 +344,14 @@ impl LinkTransport {
         if is_overflow && is_heard {
             estimate.get_controller_mut().handle_overflow(now);
         }
+        // The overflow of a long queue hits both protocols.
+        if estimate.get_measurement().queue_delay > MIN_OVERFLOW_DELAY {
+            self.udp_loss = UdpLoss::default();
+        }
         if let Some(loss) = self.udp_loss.finish_period().filter(|_| is_heard && self.policy != StreamPolicy::Tcp) {
             // The repairs take the link's time, and the round trips that they add limit the window's use as much again.
-            let rate = estimate.estimate_capacity() * (1.0 - loss).powi(2);
-            self.comparison.record_collapse(now, self.peak_capacity, rate);
+            let capacity = estimate.estimate_capacity();
+            self.comparison.record_collapse(now, capacity, capacity * (1.0 - loss).powi(2));
         }
         // Without a queue, a high loss may be random.
         if has_short_queue && !(is_overflow && is_full) && self.loss.add_period(counts) {
