@@ -44,7 +44,10 @@ fn crash_behind_a_script_fails_both_launches() {
 test_libraries!(later_nonzero_status_of_a_program_is_that_of_its_launch, [open_mpi, mpich], |mpi| {
     let outcome = expect_failure_after_checkpoints(&create_fixture([mpi; 2], "unfinalized.c"), "own-status");
     // After an exit without finalize, Hydra kills every other process, and may report that signal, as it does natively.
-    let is_expected = |statuses| statuses == [6, 6] || (mpi == Mpi::Mpich && statuses == [9, 6]);
+    // It may also replace a status by its placeholder, the wait status 1, which it prints as a signal. An exit with 1 is none.
+    let has_placeholder = outcome.count_lines("EXIT STRING: Hangup (signal 1)") == 1;
+    let is_from_hydra = |statuses| mpi == Mpi::Mpich && (statuses == [9, 6] || (statuses == [1, 6] && has_placeholder));
+    let is_expected = |statuses| statuses == [6, 6] || is_from_hydra(statuses);
     assert!(is_expected(get_exit_statuses(&outcome)), "{}", outcome.output);
 });
 
