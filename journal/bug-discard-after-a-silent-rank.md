@@ -8,6 +8,7 @@
 
 **Fix.** `launch` tests the locks of earlier attempts before each listing beside the model. After a success, it trusts the checkpoints that followed a free lock.
 A test at the end alone would not do: the late writer could write just before it, and exit.
+Nor does a listing after the lock's end, as a later independent test showed: the last checkpoint may be in progress then. So the lock must end before the attempt, or before its signal.
 
 **Cost.** A rank whose lock the file system has dropped, and that returns after that success, is no longer covered.
 

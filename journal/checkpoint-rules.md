@@ -22,6 +22,7 @@ One observation stays ambiguous: site A lists checkpoints that B never has. B ma
 | Time | Rule 3 waits as long as the attempt has run, since waiting longer costs more than the work at risk. The limits are 5 s and the 60 s for which NFS caches a directory by default |
 | B's command has succeeded | No kill explains the gap, so every site stops |
 | The number of A's checkpoints between two common ones | A lead of over twice that stops every site. With equal intervals, that is the former limit of two |
+| A lag that B has made up before | Sites that exchange data less often than they write can be further apart. B counts its lag from A's notices, and the limit is one more |
 | B has never listed a checkpoint | Its script is unproven, so two at A stop every site, or three after a signal |
 
 ## Options that were rejected
@@ -41,10 +42,23 @@ One observation stays ambiguous: site A lists checkpoints that B never has. B ma
   no successor follows, and by a second listing after 2 s.
 - Counting the wait from the agreement added 60 s to a restart that had already waited 100 s for a lock. It now counts from the site's own exit.
 
+An independent, model-run test of the first version found these:
+
+| Find | Cause | Fix |
+| --- | --- | --- |
+| A leftover that was listed 12 s late was mixed if it was a launch's first checkpoint, or followed a killed launch | The site's interval was unknown, or only in memory | The record has the longest time without a checkpoint, and the shortest interval |
+| After one delayed attempt, the next lost three good checkpoints | Everything in the window for leftovers was unusable | A delay below half an interval hides at most one checkpoint, so only the first is |
+| A successor stopped if the last checkpoint was listed 12 s late | A new launch waited only 5 s | The record has the attempt's duration |
+| A supplied checkpoint was discarded after a silent rank, or with a listing of 3 s | The record was not sealed then | Only a lock prevents the seal, and the launch waits up to 20 s for its last listings |
+| A model's handler of SIGTERM turned a killed launch into an abort, or into status 7 | Other sites acted on the run log alone | An abort needs the report of its site's launcher, and a signal by another route the reports of all |
+| `finished` after SIGTERM for `mpirun` behind a pipe | `mpirun` killed `exec` before its report | `exec` also reports the signal when it arrives |
+| The former release refused the new records | Their checksum covered new fields | Those are a separate part of the file, which that release ignores |
+
 ## Cost and limits
 
 A restart beside a leftover waits 5 to 60 s, which is most restarts if the intervals differ: at most 0.16% of a week with 16 failures. The listing runs once a minute.
-A kill before the first checkpoint of the site with the longest interval can stop the campaign, and so can sites that exchange nothing for three checkpoints.
+A kill before the first checkpoint of the site with the longest interval can stop the campaign, and so can a first lead of three checkpoints.
+The former release restarted beside two such checkpoints, and so removed them after a wrong listing. The stop stays, because it loses nothing.
 A site's only checkpoint that no listing has ever shown is still given up, since a kill during it gives the same observations.
 
 The two seeded tests with unequal intervals, several files, hidden statuses and wrong listings check each start and discard against the contents of the disks. In 1,500 seeds each, none mixed or lost a

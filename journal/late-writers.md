@@ -21,7 +21,7 @@ Only the last was built. The others were rejected by argument.
 
 A survivor gets no more messages, so it reaches at most one checkpoint after the newest that any site has listed. Its number is unknown. The next attempt's first checkpoint is no bound
 by itself: after a signal it can be 33, while the survivor writes 40. So a checkpoint is safe once all sites have two of its attempt that are beyond that newest one, and not beyond itself.
-If every site has survivors, it needs one more for each attempt that has left any, because their files seem to be from the last attempt.
+If every site has survivors and the attempt has had a signal, it needs one more for each attempt that has left any, because their files seem to be from the last attempt.
 At first, two at any one site sufficed, which [fails with unequal intervals](bug-late-writer-beside-a-shorter-interval.md).
 
 Two kinds of evidence show a survivor. A declared silence covers a node whose locks the file system has dropped. A lock covers an attempt that ended for another reason, and a later launch.

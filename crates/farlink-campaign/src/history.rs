@@ -1,6 +1,8 @@
 //! A site's durable record of which attempt wrote which checkpoint.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Bound::{Excluded, Unbounded};
+use std::time::Duration;
 
 use farlink_config::{RunLabel, RunName};
 use serde::{Deserialize, Serialize};
@@ -82,13 +84,32 @@ pub(crate) struct Evidence {
     pub has_succeeded: bool,
     /// After a success: the attempt wrote its checkpoints after this one when no late writer held a lock at the site.
     pub unlocked_checkpoint: Option<u64>,
+    /// How long the command has run, up to the greatest listing timeout.
+    pub duration: Duration,
+    /// The longest time for which the run was healthy and the site listed no new checkpoint, up to a limit.
+    pub quiet_duration: Duration,
+}
+
+/// The part of a [`History`] that release be13269d lacks. A record has it beside the rest, so that release can read the record.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Observations {
+    /// The id of the first attempt that has had this field.
+    pub(crate) campaign_id: Option<u64>,
+    pub(crate) evidence: Evidence,
+    /// Whether the origins include a listing from after the end of every process that could write a checkpoint.
+    pub(crate) is_sealed: bool,
+    /// The consecutive launches that have asked for a successor since an attempt started from a newer checkpoint.
+    pub(crate) resubmission_count: u32,
+    /// A lower bound of the shortest time between two checkpoints of the site.
+    pub(crate) min_interval: Option<Duration>,
+    /// The most checkpoints by which the site's listing has been behind another site's, and has caught up.
+    pub(crate) max_lag_count: usize,
 }
 
 /// The checkpoints that a site has listed, with their origins. The default value is that of a new campaign.
 ///
 /// It is saved before each attempt, and the origins need no update after it: an attempt writes only checkpoints after its own, so each
-/// such checkpoint without an entry is from `last_attempt`. A field with its default value is not saved if records without
-/// it exist, because their checksums must still match.
+/// such checkpoint without an entry is from `last_attempt`.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct History {
     last_attempt: Option<Attempt>,
@@ -97,23 +118,11 @@ pub struct History {
     protected_checkpoint: u64,
     origins: BTreeMap<u64, Origin>,
     /// The late writers that no attempt has passed, and the attempts that may have left one at this site.
-    #[serde(default, skip_serializing_if = "is_default")]
+    #[serde(default, skip_serializing_if = "Option::is_none")]
     late_writer: Option<(LateWriter, Vec<Attempt>)>,
-    /// The id of the first attempt that has had this field.
-    #[serde(default, skip_serializing_if = "is_default")]
-    pub(crate) campaign_id: Option<u64>,
-    #[serde(default, skip_serializing_if = "is_default")]
-    pub(crate) evidence: Evidence,
-    /// Whether `origins` has a listing from after the end of every process that could write a checkpoint.
-    #[serde(default, skip_serializing_if = "is_default")]
-    pub(crate) is_sealed: bool,
-    /// The consecutive launches that have asked for a successor since an attempt started from a newer checkpoint.
-    #[serde(default, skip_serializing_if = "is_default")]
-    pub(crate) resubmission_count: u32,
-}
-
-fn is_default<T: Default + PartialEq>(value: &T) -> bool {
-    *value == T::default()
+    /// The owner saves this field separately.
+    #[serde(skip)]
+    pub observations: Observations,
 }
 
 /// What is known of the ranks of [`History::iter_recent_attempts`].
@@ -158,9 +167,18 @@ impl History {
         self.last_attempt.map_or(0, |attempt| attempt.checkpoint)
     }
 
+    /// Iterates over the recorded checkpoints after that of the last attempt, in ascending order.
+    pub(crate) fn iter_new_checkpoints(&self) -> impl DoubleEndedIterator<Item = u64> {
+        self.origins.range((Excluded(self.get_start_checkpoint()), Unbounded)).map(|(checkpoint, _)| *checkpoint)
+    }
+
     /// Iterates over the recorded checkpoints, in ascending order.
     pub(crate) fn iter_checkpoints(&self) -> impl DoubleEndedIterator<Item = u64> {
         self.origins.keys().copied()
+    }
+
+    pub(crate) fn has_checkpoint(&self, checkpoint: u64) -> bool {
+        self.origins.contains_key(&checkpoint)
     }
 
     pub(crate) fn find_origin(&self, checkpoint: u64) -> Origin {
@@ -172,14 +190,14 @@ impl History {
     pub(crate) fn may_be_supplied(&self, checkpoint: u64) -> bool {
         match self.find_origin(checkpoint) {
             Origin::Supplied => true,
-            Origin::Attempt { .. } => self.is_sealed && !self.origins.contains_key(&checkpoint),
+            Origin::Attempt { .. } => self.observations.is_sealed && !self.has_checkpoint(checkpoint),
             Origin::Ambiguous => self.get_start_checkpoint() < checkpoint && checkpoint <= self.protected_checkpoint,
         }
     }
 
     /// Adds the unknown checkpoints of `listing` after that of the last attempt, with `origin`.
     pub(crate) fn record_listing(&mut self, listing: &BTreeSet<u64>, origin: Origin) {
-        let Some(attempt) = self.last_attempt.filter(|_| !self.is_sealed) else { return };
+        let Some(attempt) = self.last_attempt.filter(|_| !self.observations.is_sealed) else { return };
         for checkpoint in listing.iter().filter(|checkpoint| **checkpoint > attempt.checkpoint) {
             self.origins.entry(*checkpoint).or_insert(origin);
         }
@@ -206,13 +224,16 @@ impl History {
             protected_checkpoint: attempt.checkpoint,
             origins,
             late_writer: self.late_writer.take(),
-            campaign_id: selection.campaign_id.or(Some(attempt.id)),
-            evidence: Evidence::default(),
-            is_sealed: false,
-            resubmission_count: if attempt.checkpoint == self.get_start_checkpoint() {
-                self.resubmission_count
-            } else {
-                0
+            observations: Observations {
+                campaign_id: selection.campaign_id.or(Some(attempt.id)),
+                evidence: Evidence::default(),
+                is_sealed: false,
+                resubmission_count: if attempt.checkpoint == self.get_start_checkpoint() {
+                    self.observations.resubmission_count
+                } else {
+                    0
+                },
+                ..self.observations
             },
         };
     }

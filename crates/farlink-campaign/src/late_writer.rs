@@ -19,7 +19,8 @@ pub(crate) struct LateWriter {
 
 impl LateWriter {
     /// Returns whether a late writer may have written `checkpoint`, which seems to have `origin`. `common` has the
-    /// checkpoints of all sites. Each site has at least `late_attempt_count` attempts that may have late writers.
+    /// checkpoints of all sites. After a signal, each site has at least `late_attempt_count` attempts that may have late
+    /// writers. Without one it is 0, because the attempt's first checkpoint then is the only one that they can write.
     pub fn may_write(
         &self,
         (checkpoint, origin): (u64, Origin),

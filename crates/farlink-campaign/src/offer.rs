@@ -27,6 +27,8 @@ pub(crate) struct Offer {
     pub campaign_id: Option<u64>,
     pub last_attempt: Option<Attempt>,
     pub evidence: Evidence,
+    /// See `Observations::max_lag_count`.
+    pub max_lag_count: usize,
     pub inventory: Result<Inventory, Outcome>,
     /// Whether the site has repeated its listing until the listing timeout.
     pub is_final: bool,

@@ -78,7 +78,9 @@ impl<'a> Survey<'a> {
         };
         let writers = Vec::from_iter(offers.iter().filter_map(find_writer));
         let common = intersect_sets(&known);
-        let late_attempt_count = offers.iter().map(|offer| offer.late_attempt_count).min().unwrap_or(0);
+        let has_signal = offers.iter().any(|offer| offer.evidence.has_signal);
+        let late_attempt_count =
+            offers.iter().map(|offer| offer.late_attempt_count).min().filter(|_| has_signal).unwrap_or(0);
         let is_unusable = |entry @ (number, origin): (u64, Origin)| {
             origin == Origin::Ambiguous
                 || writers.iter().any(|(writer, unlocked)| {
@@ -160,7 +162,9 @@ impl<'a> Survey<'a> {
         };
         if let Some(loss) = (0..self.offers.len()).find_map(find_loss) {
             let remedy = match checkpoint {
-                0 => "to start over, remove the checkpoints and the campaign records of all sites".to_owned(),
+                0 if !confirmed.is_empty() || self.offers.iter().any(|offer| offer.evidence.has_succeeded) => {
+                    "to start over, remove the checkpoints and the campaign records of all sites".to_owned()
+                }
                 _ => format!("to continue from {checkpoint}, move the later ones away at every site, and launch again"),
             };
             return Err(format!(
@@ -216,7 +220,7 @@ impl<'a> Survey<'a> {
             // A listing that has never had a checkpoint may be unable to show one.
             let max_count = match newest_checkpoint {
                 0 => 1 + usize::from(self.offers.iter().any(|offer| offer.evidence.has_signal)),
-                _ => MAX_LEAD_INTERVALS * self.count_interval_checkpoints(other),
+                _ => MAX_LEAD_INTERVALS.max(offer.max_lag_count + 1) * self.count_interval_checkpoints(other),
             };
             let &&(number, origin) = later.last()?;
             if Some(origin) == completed_origin {

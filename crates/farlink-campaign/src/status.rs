@@ -14,6 +14,8 @@ pub(crate) struct Report {
     pub has_succeeded: bool,
     /// Why the attempt does not finish the campaign. It is present unless `has_succeeded`.
     pub fault: Option<Outcome>,
+    /// The outcome if every site succeeds, after a rank has got a signal that no relay has requested.
+    pub observed_signal: Option<Outcome>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -27,6 +29,8 @@ pub(crate) struct Status {
     /// The last proposal, which remains during and after its attempt.
     pub proposal_id: Option<u64>,
     pub is_running: bool,
+    /// The newest checkpoint that the site has listed beside the command of that attempt, or 0.
+    pub newest_checkpoint: u64,
     /// The report on the last attempt whose command has ended.
     pub report: Option<Report>,
     /// The launcher's outcome, and the launchers that must stop with it. Later submissions are not among those.

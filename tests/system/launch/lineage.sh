@@ -155,6 +155,17 @@ signal_by_any_route_is_no_finish() {
   expect_lineage '0 16 [0-9]+'
 }
 
+# As Open MPI's mpirun does a second after SIGTERM, the rank's script kills `farlink exec` before the rank has ended for it.
+signal_is_reported_before_a_kill_of_exec() {
+  create_checkpoint_scripts
+  printf '#!/bin/sh\ntrap : USR1\n./lineage_model 1000000 10\nsleep 2\nkill -KILL $PPID\n' > model
+  chmod +x model
+  start_launches --max-attempts 1 -- sh -c './run_ranks farlink exec -- ./model | cat >&2'
+  wait_for_output '^4$' grep -c '^1 ' starts
+  kill -USR1 "$(pgrep --newest -x mpirun.openmpi)"
+  expect_outcomes 7 'ranks have got signal 10'
+}
+
 # Language runtimes send SIGUSR2 to their own threads.
 signal_of_a_program_to_itself_is_no_stop() {
   echo 5 own-signal > fault-1-ocean-0

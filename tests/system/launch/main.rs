@@ -36,6 +36,7 @@ test_cases!(
     last_checkpoint_after_a_silent_rank_is_kept,
     signal_by_any_route_is_no_finish,
     signal_of_a_program_to_itself_is_no_stop,
+    signal_is_reported_before_a_kill_of_exec,
     command_without_a_join_is_no_finish,
     abort_after_a_death_starts_another_attempt,
     transport_error_of_the_native_library_starts_another_attempt,

@@ -6,7 +6,7 @@ use std::time::Duration;
 use farlink_proto::Time;
 
 use super::attempt::AttemptState;
-use super::listings::MIN_LISTING_INTERVAL;
+use super::listings::{MIN_LISTING_INTERVAL, compute_leftover_window};
 use super::{Action, Launcher, Listing, Phase};
 use crate::history::EarlierRanks;
 use crate::offer::{Inventory, Offer, Proposal, describe_listing_error};
@@ -88,7 +88,7 @@ impl Launcher {
 
     /// Handles the result of [`Action::ListCheckpoints`] or [`Action::DiscardCheckpoints`].
     pub fn handle_listing(&mut self, now: Time, listing: Listing) {
-        let listing_timeout = self.compute_listing_timeout();
+        let listing_timeout = self.compute_listing_timeout(now);
         match &mut self.phase {
             Phase::Agreeing(agreement) => {
                 let listing = match (agreement.listing.take(), listing) {
@@ -121,8 +121,10 @@ impl Launcher {
         }
     }
 
-    fn compute_listing_timeout(&self) -> Duration {
-        self.command_duration.unwrap_or_default().clamp(MIN_LISTING_TIMEOUT, MAX_LISTING_TIMEOUT)
+    /// It leaves most of a short allocation to the attempt.
+    fn compute_listing_timeout(&self, now: Time) -> Duration {
+        let limit = self.settings.deadline.map_or(Duration::MAX, |deadline| (deadline - now) / 4);
+        self.history.observations.evidence.duration.min(limit).max(MIN_LISTING_TIMEOUT)
     }
 
     fn create_offer(&self, listing: &Listing, is_final: bool) -> Offer {
@@ -137,9 +139,10 @@ impl Launcher {
         Offer {
             launcher_id: self.settings.launcher_id,
             started_count: self.started_count,
-            campaign_id: self.history.campaign_id,
+            campaign_id: self.history.observations.campaign_id,
             last_attempt: self.history.get_last_attempt(),
-            evidence: self.history.evidence,
+            evidence: self.history.observations.evidence,
+            max_lag_count: self.history.observations.max_lag_count,
             inventory: match listing {
                 Ok(listing) => Ok(Inventory::new(&self.history, listing)),
                 Err(error) => Err(describe_listing_error(self.get_site_name(self.settings.site), error)),
@@ -222,7 +225,8 @@ impl Launcher {
             Ok(_) if self.is_deadline_near(now) => self.stop_launch(now, self.describe_deadline()),
             Ok((attempt, selection)) => {
                 self.actions.extend(selection.warning.clone().map(Action::ReportWarning));
-                let (earlier_ranks, next_listing_time, end_time) = (None, None, now + self.compute_listing_timeout());
+                let (earlier_ranks, next_listing_time, end_time) =
+                    (None, None, now + self.compute_listing_timeout(now));
                 self.phase = Phase::Preparing(Preparation {
                     attempt,
                     selection,
@@ -261,7 +265,8 @@ impl Launcher {
         let may_exist = |checkpoint: &u64| !self.settings.can_discard || *checkpoint <= attempt.checkpoint;
         checkpoints.extend(listing.iter().copied().chain(recorded).filter(may_exist));
         let attempt = *attempt;
-        self.intervals.begin_attempt(now, self.command_duration);
+        self.leftover_end_time = self.leftover_end_time.max(now + compute_leftover_window(&self.history.observations));
+        self.status.newest_checkpoint = 0;
         self.history.begin_attempt(attempt, selection, &checkpoints, earlier_ranks);
         (self.started_count, self.status.is_running, self.wait_start_time) = (self.started_count + 1, true, now);
         self.phase = Phase::Attempting(Box::new(AttemptState::new(now, attempt, is_locked)));

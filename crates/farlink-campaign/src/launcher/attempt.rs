@@ -5,13 +5,13 @@ use std::time::Duration;
 use farlink_config::{Job, LABEL_VARIABLE, RunLabel, describe_label};
 use farlink_proto::{RunLog, Time};
 
-use super::agreement::Agreement;
-use super::listings::MIN_LISTING_INTERVAL;
+use super::agreement::{Agreement, MAX_LISTING_TIMEOUT};
+use super::listings::{MIN_LISTING_INTERVAL, PaceMonitor};
 use super::silence::SilenceMonitor;
 use super::{Action, CommandExit, DEADLINE_SIGNAL_ID, Launcher, OBSERVED_SIGNAL_ID, Phase};
 use crate::peers::{Peer, SILENCE_THRESHOLD};
 use crate::status::Report;
-use crate::{Attempt, History, Outcome, OutcomeKind};
+use crate::{Attempt, Outcome, OutcomeKind};
 
 /// After the command's exit, the longest wait for a relay's answer, whose run log has the cause.
 const CAUSE_TIMEOUT: Duration = Duration::from_secs(3);
@@ -30,8 +30,11 @@ pub(super) struct AttemptState {
     pub start_time: Time,
     /// When the next [`Action::ListInterimCheckpoints`] is due. Absent while one is pending.
     pub next_listing_time: Option<Time>,
-    /// The newest checkpoint of the first listing before which no earlier attempt held a lock at this site.
+    /// Whether an earlier attempt held a lock at this site when this one began.
+    was_locked: bool,
+    /// The newest checkpoint of the first listing that has followed the end of those locks, and has preceded any signal.
     pub unlocked_checkpoint: Option<u64>,
+    pub pace: PaceMonitor,
     has_joined: bool,
     /// The runs with the attempt's label, in the order in which relays have reported them. A script may start several.
     run_ids: Vec<u64>,
@@ -71,7 +74,9 @@ impl AttemptState {
             attempt,
             start_time: now,
             next_listing_time: Some(now + MIN_LISTING_INTERVAL),
+            was_locked: is_locked,
             unlocked_checkpoint: (!is_locked).then_some(attempt.checkpoint),
+            pace: PaceMonitor::default(),
             has_joined: false,
             run_ids: Vec::new(),
             has_settled: false,
@@ -101,9 +106,11 @@ impl AttemptState {
         !self.has_settled && self.run_failure.is_none()
     }
 
-    /// Returns whether the relays have passed on a signal for a checkpoint.
+    /// Returns whether the run log has a signal that may ask for a checkpoint.
     pub fn has_signal(&self) -> bool {
-        self.has_deadline_signal || self.stop_request.as_ref().is_some_and(|stop| stop.kind == OutcomeKind::Signaled)
+        self.has_deadline_signal
+            || self.observed_signal.is_some()
+            || self.stop_request.as_ref().is_some_and(|stop| stop.kind == OutcomeKind::Signaled)
     }
 
     /// Returns whether the ranks have been asked to end, or have finalized.
@@ -138,6 +145,10 @@ impl AttemptState {
             if signal.id == DEADLINE_SIGNAL_ID {
                 self.has_deadline_signal = true;
             } else if signal.id == OBSERVED_SIGNAL_ID {
+                // A site's launcher sends SIGTERM after a failure.
+                if self.run_failure.is_some() || self.is_terminated {
+                    continue;
+                }
                 let message = format!("ranks have got signal {}, so they may have ended early", signal.number);
                 self.observed_signal = Some(Outcome::new(OutcomeKind::Signaled, message));
             } else if self.stop_request.is_none() {
@@ -215,7 +226,8 @@ impl Launcher {
             if state.has_joined {
                 self.wait_start_time = now;
             }
-            self.command_duration = Some(now - state.start_time);
+            let duration = (now - state.start_time).min(MAX_LISTING_TIMEOUT);
+            self.update_history(|history| history.observations.evidence.duration = duration);
         }
     }
 
@@ -257,8 +269,11 @@ impl Launcher {
                     let Phase::Attempting(state) = &mut self.phase else { return };
                     state.exit = None;
                     if has_succeeded {
-                        let unlocked_checkpoint = state.unlocked_checkpoint;
-                        self.update_history(|History { evidence, .. }| {
+                        // The last checkpoint may have been in progress when the lock ended, unless a later signal has asked for it.
+                        let unlocked_checkpoint =
+                            state.unlocked_checkpoint.filter(|_| !state.was_locked || state.has_signal());
+                        self.update_history(|history| {
+                            let evidence = &mut history.observations.evidence;
                             (evidence.has_succeeded, evidence.unlocked_checkpoint) = (true, unlocked_checkpoint);
                         });
                     }
@@ -365,15 +380,28 @@ impl Launcher {
             state.has_deadline_signal.then(|| self.describe_deadline()),
         ];
         let fault = faults.into_iter().flatten().min_by_key(Outcome::compute_precedence);
-        Report { attempt_id: state.attempt.id, has_succeeded, fault: fault.or(state.observed_signal.clone()) }
+        Report { attempt_id: state.attempt.id, has_succeeded, fault, observed_signal: state.observed_signal.clone() }
     }
 
     /// Decides from the reports on `attempt` whether to stop, to restart or to wait.
     fn conclude_attempt(&mut self, now: Time, attempt: Attempt, has_joined: bool, exit_time: Time) {
-        let own_fault = self.status.report.as_ref().and_then(|report| report.fault.clone());
-        let member_faults =
-            self.iter_members().flat_map(|peer| self.find_member_fault(now, peer, attempt, has_joined, false));
-        let fault = own_fault.into_iter().chain(member_faults).min_by_key(Outcome::compute_precedence);
+        let own_fault =
+            self.status.report.as_ref().and_then(|report| Some((self.settings.site, report.fault.clone()?)));
+        let find_fault =
+            |peer: &Peer| Some((peer.site, self.find_member_fault(now, peer, attempt, has_joined, false)?));
+        // Only a site's own launcher can confirm an abort. If that was killed, the abort may be the reaction to SIGTERM.
+        let mut has_unconfirmed_abort = false;
+        let faults =
+            own_fault.into_iter().chain(self.iter_members().flat_map(find_fault)).map(|(reporter, fault)| match fault
+                .kind
+            {
+                OutcomeKind::Aborted { site } if site != reporter => {
+                    has_unconfirmed_abort = true;
+                    Outcome { kind: OutcomeKind::SiteFailed { site }, ..fault }
+                }
+                _ => fault,
+            });
+        let fault = faults.min_by_key(Outcome::compute_precedence);
         let is_overdue = self.settings.deadline.is_some_and(|deadline| now >= deadline);
         // The rest of the margin is for the submission of the successor.
         let has_time_left =
@@ -386,8 +414,10 @@ impl Launcher {
         };
         let outcome = match fault {
             // An abort or a cancellation at another site must keep every site from submitting a successor.
-            Some(Outcome { kind: OutcomeKind::Deadline, .. })
-                if has_time_left && self.iter_members().any(is_awaited) =>
+            Some(fault)
+                if (fault.kind == OutcomeKind::Deadline || (fault.permits_restart() && has_unconfirmed_abort))
+                    && has_time_left
+                    && self.iter_members().any(is_awaited) =>
             {
                 None
             }
@@ -409,7 +439,10 @@ impl Launcher {
             }),
             None if self.iter_members().all(|peer| peer.status.find_report(attempt.id).is_some()) => {
                 let message = format!("the command of every site has succeeded in attempt {}", attempt.number);
-                Some(Outcome::new(OutcomeKind::Finished, message))
+                let statuses = self.iter_members().map(|peer| &peer.status).chain([&self.status]);
+                let signal =
+                    statuses.flat_map(|status| &status.report).find_map(|report| report.observed_signal.clone());
+                signal.or(Some(Outcome::new(OutcomeKind::Finished, message)))
             }
             // Another site may yet report success, so only the deadline itself ends this wait.
             None => {

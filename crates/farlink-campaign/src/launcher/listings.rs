@@ -3,6 +3,7 @@
 //! A later listing that lacks a recorded checkpoint is then known to be short, and one that has more after the launch
 //! shows what the user has supplied.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use farlink_proto::Time;
@@ -10,13 +11,17 @@ use farlink_proto::Time;
 use super::agreement::{MAX_LISTING_TIMEOUT, MIN_REPETITION_TIME};
 use super::{Action, Launcher, Listing, Phase};
 use crate::history::Origin;
-use crate::{History, Outcome, OutcomeKind};
+use crate::{History, Observations, Outcome, OutcomeKind};
 
 /// The interval between two interim listings is the attempt's age divided by this, within the next two limits.
 const AGE_DIVISOR: u32 = 16;
 /// The least interval between two listings, and the delay of an attempt's first one.
 pub(super) const MIN_LISTING_INTERVAL: Duration = Duration::from_secs(1);
 const MAX_LISTING_INTERVAL: Duration = Duration::from_mins(1);
+/// A longer time without a checkpoint changes no decision, and so needs no new record.
+const MAX_QUIET_DURATION: Duration = MAX_LISTING_TIMEOUT.saturating_mul(2);
+/// The longest wait for the listings at the end of a launch. Slurm kills a cancelled job after 30 s.
+pub(super) const LAST_LISTINGS_TIMEOUT: Duration = Duration::from_secs(20);
 
 /// The listings at the end of a launch.
 #[derive(Clone, Copy)]
@@ -29,64 +34,82 @@ pub(super) struct LastListings {
     pending_time: Option<Time>,
 }
 
-/// Measures a site's checkpoint interval from its listings. A checkpoint that appears much sooner after a restart is a
-/// leftover of the failed attempt, which a cache has hidden from the agreement and from the discard command.
+/// What the listings beside one command have shown about the site's pace.
 #[derive(Default)]
-pub(super) struct IntervalMonitor {
-    /// A lower bound of the shortest time to a checkpoint in this launch.
-    min_interval: Option<Duration>,
-    /// The first listing of the run or with the newest checkpoint, and the last listing since then.
+pub(super) struct PaceMonitor {
+    /// The first listing of the run or with its newest checkpoint, and the last listing since then.
     quiet_period: Option<(Time, Time)>,
-    /// A checkpoint that is listed before this time may be a leftover.
-    leftover_end_time: Time,
+    /// The newest checkpoint of the other sites when the pending listing began.
+    peer_checkpoint: u64,
+    /// By this site's newest checkpoint, the newest one of another site at that time, until this site lists that.
+    lags: BTreeMap<u64, u64>,
 }
 
-impl IntervalMonitor {
-    /// `failed_duration` is that of this launch's previous attempt, if there is one.
-    pub fn begin_attempt(&mut self, now: Time, failed_duration: Option<Duration>) {
-        let window =
-            failed_duration.map(|duration| self.min_interval.map_or(duration / AGE_DIVISOR, |interval| interval / 2));
-        (self.quiet_period, self.leftover_end_time) = (None, now + window.unwrap_or_default().min(MAX_LISTING_TIMEOUT));
-    }
-
-    /// Records a listing after the join.
-    fn record_listing(&mut self, now: Time, has_new_checkpoint: bool) {
-        let (start_time, end_time) = self.quiet_period.unwrap_or((now, now));
-        if has_new_checkpoint {
-            self.min_interval = self.min_interval.into_iter().chain([end_time - start_time]).min();
+impl PaceMonitor {
+    /// Adds the `listing` of a healthy run to the observations of `history`, which does not have its checkpoints yet.
+    fn record_listing(&mut self, now: Time, listing: &BTreeSet<u64>, history: &mut History) {
+        let previous = history.iter_new_checkpoints().next_back();
+        let known = previous.unwrap_or(history.get_start_checkpoint());
+        let newest = listing.last().map_or(known, |last| known.max(*last));
+        let observations = &mut history.observations;
+        let (mut start_time, end_time) = self.quiet_period.unwrap_or((now, now));
+        if newest > known {
+            let interval = previous.map(|_| (end_time - start_time).min(MAX_QUIET_DURATION));
+            observations.min_interval = observations.min_interval.into_iter().chain(interval).min();
+            start_time = now;
         }
-        self.quiet_period = Some((if has_new_checkpoint { now } else { start_time }, now));
+        self.quiet_period = Some((start_time, now));
+        observations.evidence.quiet_duration =
+            observations.evidence.quiet_duration.max(now - start_time).min(MAX_QUIET_DURATION);
+        if self.peer_checkpoint > newest {
+            self.lags.insert(newest, self.peer_checkpoint);
+        }
+        for (first, last) in self.lags.extract_if(.., |_, last| *last <= newest) {
+            observations.max_lag_count = observations.max_lag_count.max(listing.range(first + 1..=last).count());
+        }
     }
+}
+
+/// Returns how soon after the next start a first checkpoint may be a leftover of the last attempt, which a cache has hidden
+/// from the agreement and from the discard command. The next attempt needs about one interval for its own.
+pub(super) fn compute_leftover_window(Observations { evidence, min_interval, .. }: &Observations) -> Duration {
+    let window = (evidence.quiet_duration * 3 / 4).min(min_interval.unwrap_or(Duration::MAX) / 2);
+    if evidence.has_succeeded { Duration::ZERO } else { window.min(MAX_LISTING_TIMEOUT) }
 }
 
 impl Launcher {
     /// Handles the result of [`Action::ListInterimCheckpoints`]. `is_locked` is whether one of its attempts had a process
     /// before the listing. An error has no effect.
     pub fn handle_interim_listing(&mut self, now: Time, listing: Listing, is_locked: bool) {
-        let is_silent = self.has_silent_rank();
-        match (&mut self.phase, listing) {
-            (Phase::Attempting(state), listing) => {
+        let mut history = self.history.clone();
+        let Some(attempt) = history.get_last_attempt() else { return };
+        match &mut self.phase {
+            Phase::Attempting(state) => {
                 let interval = (now - state.start_time) / AGE_DIVISOR;
                 state.next_listing_time = Some(now + interval.clamp(MIN_LISTING_INTERVAL, MAX_LISTING_INTERVAL));
                 let Ok(listing) = listing else { return };
-                if !is_locked {
+                if !is_locked && !state.is_ending() {
                     state.unlocked_checkpoint = state.unlocked_checkpoint.or(listing.last().copied());
                 }
-                let origin = Origin::from(state.attempt);
-                let newest_checkpoint =
-                    self.history.iter_checkpoints().rfind(|checkpoint| self.history.find_origin(*checkpoint) == origin);
-                // The last checkpoint of a run may come at any time.
-                if now < self.intervals.leftover_end_time && !state.is_ending() {
-                    return self.update_history(|history| history.record_listing(&listing, Origin::Ambiguous));
-                } else if self.has_joined() {
-                    let is_new = |checkpoint: &u64| {
-                        Some(*checkpoint) > newest_checkpoint && self.history.find_origin(*checkpoint) == origin
-                    };
-                    self.intervals.record_listing(now, listing.iter().any(is_new));
+                if self.status.is_running {
+                    history.observations.evidence.duration = (now - state.start_time).min(MAX_LISTING_TIMEOUT);
                 }
-                self.update_history(|history| history.record_listing(&listing, origin));
+                let first_checkpoint = listing
+                    .iter()
+                    .copied()
+                    .find(|checkpoint| *checkpoint > attempt.checkpoint && !history.has_checkpoint(*checkpoint));
+                if state.is_healthy_run() && !state.is_ending() {
+                    state.pace.record_listing(now, &listing, &mut history);
+                }
+                // The last checkpoint of a run may come at any time.
+                if now < self.leftover_end_time && !state.is_ending() && first_checkpoint.is_some() {
+                    history.record_listing(&first_checkpoint.into_iter().collect(), Origin::Ambiguous);
+                    self.leftover_end_time = now;
+                }
+                history.record_listing(&listing, attempt.into());
+                self.status.newest_checkpoint = listing.last().copied().unwrap_or(0);
             }
-            (Phase::Lingering { .. }, listing) => {
+            Phase::Lingering { .. } => {
                 let Some(LastListings { seal_time, pending_time: Some(start_time), .. }) = self.last_listings else {
                     return;
                 };
@@ -97,24 +120,22 @@ impl Launcher {
                     next_time: seal_time.unwrap_or(now),
                 });
                 let Ok(listing) = listing else { return };
-                self.update_history(|history| {
-                    history
-                        .get_last_attempt()
-                        .into_iter()
-                        .for_each(|attempt| history.record_listing(&listing, attempt.into()));
-                    let has_writer = is_locked || is_silent || history.count_late_attempts() > 0;
-                    history.is_sealed |= is_last && seal_time.is_some() && !has_writer;
-                });
+                history.record_listing(&listing, attempt.into());
+                history.observations.is_sealed |= is_last && seal_time.is_some() && !is_locked;
             }
             _ => {}
         }
+        self.update_history(|current| *current = history);
     }
 
     pub(super) fn request_interim_listing(&mut self, now: Time) {
+        let peers = self.iter_members().filter(|peer| peer.status.proposal_id == self.status.proposal_id);
+        let peer_checkpoint = peers.map(|peer| peer.status.newest_checkpoint).max().unwrap_or(0);
         if let Phase::Attempting(state) = &mut self.phase
             && self.settings.has_checkpoints
             && state.next_listing_time.take_if(|time| now >= *time).is_some()
         {
+            state.pace.peer_checkpoint = peer_checkpoint;
             let earlier_attempts = self.history.iter_recent_attempts().filter(|attempt| *attempt != state.attempt);
             self.actions.push_back(Action::ListInterimCheckpoints(earlier_attempts.collect()));
         }

@@ -15,7 +15,7 @@ use farlink_proto::{CampaignRequest, CampaignView, Notice, RankSet, SignalReques
 use self::agreement::{Agreement, Preparation};
 use self::attempt::AttemptState;
 pub use self::attempt::FINAL_KILL_DELAY;
-use self::listings::{IntervalMonitor, LastListings};
+use self::listings::{LAST_LISTINGS_TIMEOUT, LastListings};
 use crate::outcome::find_silent_ranks;
 use crate::peers::{Peer, Peers, SILENCE_THRESHOLD};
 use crate::status::Status;
@@ -147,9 +147,8 @@ pub struct Launcher {
     silent_ranks: RankSet,
     /// The checkpoint of the last failed attempt, the number of consecutive failures without a newer one, and the cause.
     repeated_failures: Option<(u64, u32, Outcome)>,
-    /// The duration of this launcher's last command, once that has ended.
-    command_duration: Option<Duration>,
-    intervals: IntervalMonitor,
+    /// The first new checkpoint is a possible leftover if it is listed before this time.
+    leftover_end_time: Time,
     /// Present until the listings at the end of the launch are complete.
     last_listings: Option<LastListings>,
     /// The last notice, its status and when it was made.
@@ -178,8 +177,7 @@ impl Launcher {
             ended_attempt: None,
             silent_ranks: RankSet::default(),
             repeated_failures: None,
-            command_duration: None,
-            intervals: IntervalMonitor::default(),
+            leftover_end_time: now,
             last_listings: None,
             publication: None,
             stored_sequence: 0,
@@ -225,8 +223,8 @@ impl Launcher {
             }
             view.unnamed_run_ages.iter().for_each(|age| state.record_unnamed_run(now - *age));
         }
-        if self.settings.has_checkpoints && !self.history.evidence.has_signal && state.has_signal() {
-            self.update_history(|history| history.evidence.has_signal = true);
+        if self.settings.has_checkpoints && !self.history.observations.evidence.has_signal && state.has_signal() {
+            self.update_history(|history| history.observations.evidence.has_signal = true);
         }
     }
 
@@ -355,7 +353,7 @@ impl Launcher {
 
     /// Returns the outcome if this launch has started no attempt, and too many before it have asked for a successor.
     fn find_stalled_chain(&self) -> Option<Outcome> {
-        let (site, count) = (self.settings.site, self.history.resubmission_count);
+        let (site, count) = (self.settings.site, self.history.observations.resubmission_count);
         (self.started_count == 0 && count >= self.settings.max_repeated_failures).then(|| {
             let message = format!(
                 "--max-repeated-failures is reached: {count} launches of site {:?} have ended for a deadline or too few nodes, \
@@ -423,8 +421,8 @@ impl Launcher {
         } else {
             // The progress of a program whose checkpoints are not listed is unknown.
             let is_counted = outcome.requests_successor() && (self.settings.has_checkpoints || !self.has_joined());
-            let count = if is_counted { self.history.resubmission_count + 1 } else { 0 };
-            self.update_history(|history| history.resubmission_count = count);
+            let count = if is_counted { self.history.observations.resubmission_count + 1 } else { 0 };
+            self.update_history(|history| history.observations.resubmission_count = count);
             self.schedule_last_listings(now, &outcome);
         }
         (self.status.offer, self.status.stop) = (None, Some((outcome, self.member_ids.clone())));
@@ -447,11 +445,12 @@ impl Launcher {
         let knows_stop = |peer: &Peer| {
             peer.status.stop.is_some() || peer.status.known_launchers.contains(&(self.settings.launcher_id, true))
         };
-        let is_listed = self.last_listings.is_none() || now - stop_time > LINGER_TIMEOUT;
-        if (is_stored && is_listed && self.iter_members().all(knows_stop))
+        let is_listed = self.last_listings.is_none() || now - stop_time > LAST_LISTINGS_TIMEOUT;
+        let is_reported = (is_stored && self.iter_members().all(knows_stop))
             || now - stop_time > timeout
             // The notice has reached the other sites' relays, and the last notice of a launcher that has exited was lost.
-            || now - link_time > LINGER_TIMEOUT + LINK_THRESHOLD
+            || now - link_time > LINGER_TIMEOUT + LINK_THRESHOLD;
+        if (is_listed && is_reported)
             || self.settings.deadline.is_some_and(|deadline| now >= deadline && now - stop_time > NOTICE_INTERVAL)
         {
             self.actions.push_back(Action::Exit(outcome.clone()));

@@ -48,6 +48,24 @@ fn site_leaves_half_the_margin_for_its_successor_although_another_command_hangs(
     assert!(world.sites[0].settings.deadline.unwrap() - world.now > Duration::from_secs(10));
 }
 
+/// The ranks get SIGTERM when their launcher is killed. Their handler aborts, or ends the run with a checkpoint.
+#[test]
+fn reaction_to_the_kill_of_a_launcher_does_not_end_the_campaign() {
+    for is_abort in [true, false] {
+        let mut world = World::start_campaign(7, |_| {});
+        world.processes[1].launcher = None;
+        if is_abort {
+            world.fail_run(0, Cause::Aborted { rank: 1, site: String::new(), code: 15 });
+        } else {
+            world.runs[0].run_log.signals.push(SignalRequest { id: OBSERVED_SIGNAL_ID, site: SITE_COUNT, number: 15 });
+            world.runs[0].signal_time = Some(world.now);
+        }
+        world.run_until(|world| !world.processes[1].is_active());
+        world.submit_site(1);
+        world.expect_outcome(Finished, "attempt 2");
+    }
+}
+
 #[test]
 fn chain_without_a_newer_checkpoint_ends_at_every_site() {
     let mut world = World::new(1, SITE_COUNT);

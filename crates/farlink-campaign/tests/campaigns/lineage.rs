@@ -7,7 +7,7 @@ use farlink_campaign::OutcomeKind::*;
 use farlink_proto::{SignalRequest, Time};
 
 use crate::SITE_COUNT;
-use crate::model::{Content, LAST_STEP};
+use crate::model::{Content, LAST_STEP, PausedRank};
 use crate::world::World;
 
 impl World {
@@ -48,6 +48,31 @@ fn checkpoint_of_a_site_with_a_shorter_interval_does_not_pass_a_late_writer() {
     world.kill_ranks(1);
     world.expect_outcome(Finished, "attempt 3");
     assert_eq!(world.list_start_checkpoints(), [0, 20, 20]);
+}
+
+#[test]
+fn late_writers_of_every_site_cost_one_checkpoint_without_a_signal() {
+    let mut world = World::start_campaign(9, World::use_several_files);
+    let attempt = world.runs[0].attempt;
+    for site in &mut world.sites {
+        site.paused_ranks.push(PausedRank { attempt, step: 10, resume_time: Time(u64::MAX), has_lock: true });
+    }
+    world.kill_ranks(0);
+    world.run_until(|world| world.runs.get(1).is_some_and(|run| run.step == 19));
+    world.kill_ranks(1);
+    world.expect_outcome(Finished, "attempt 3");
+    assert_eq!(world.list_start_checkpoints(), [0, 5, 15]);
+}
+
+#[test]
+fn checkpoint_that_is_supplied_after_a_silent_rank_is_kept() {
+    let mut world = World::start_campaign(9, World::use_several_files);
+    world.pause_rank(0, Time(u64::MAX), false);
+    world.run_until(|world| world.runs.get(1).is_some_and(|run| run.step == 24));
+    world.processes[1].launcher.as_mut().unwrap().handle_cancellation(world.now, "a test");
+    world.expect_outcome(Cancelled { site: 1 }, "a test");
+    world.sites[0].disk.insert(50, Content::Initial);
+    world.expect_refusal("has checkpoint 50, which no attempt has written");
 }
 
 #[test]
@@ -154,6 +179,22 @@ fn last_checkpoint_of_a_completed_attempt_is_used_unless_a_late_writer_had_its_l
         world.expect_outcome(Finished, "attempt 3");
         assert_eq!(world.list_start_checkpoints(), [0, LAST_STEP - 5, expected]);
     }
+}
+
+#[test]
+fn late_writer_that_ends_during_the_last_checkpoint_makes_it_unusable() {
+    let mut world = World::start_campaign(LAST_STEP - 1, World::use_several_files);
+    world.pause_rank(0, Time(u64::MAX), true);
+    world.run_until(|world| world.runs.get(1).is_some_and(|run| run.step == LAST_STEP - 1));
+    // The ranks stay in that step, as they do while they write a checkpoint.
+    let end_time = world.now + Duration::from_secs(3);
+    (world.sites[0].paused_ranks, world.sites[0].silence_time) = (Vec::new(), Some(world.now));
+    world.run_until(|world| world.now >= end_time);
+    world.sites[0].silence_time = None;
+    world.expect_outcome(Finished, "attempt 2");
+    world.sites[0].disk.insert(LAST_STEP, Content::Mixed);
+    world.submit_all_sites();
+    world.expect_outcome(Finished, "attempt 3");
 }
 
 /// That release has skipped the discard for the supplied checkpoint 500, and has recorded it as ambiguous.

@@ -17,6 +17,8 @@ enum Fault {
     PauseLauncher,
     CancelLauncher,
     CutLink,
+    /// The cut outlasts `--restart-timeout`.
+    CutLinkForLong,
     RestartRelays,
     FailFinalize,
     /// A rank outlives its attempt, keeps its lock, and writes a checkpoint during a later attempt or allocation.
@@ -54,6 +56,7 @@ fn inject_fault(world: &mut World, fault: Fault) {
             world.processes[process].launcher.as_mut().unwrap().handle_cancellation(world.now, "a test");
         }
         (Fault::CutLink, _) => world.network.cut_ends[site] = end_time,
+        (Fault::CutLinkForLong, _) => world.network.cut_ends[site] = end_time + Duration::from_secs(90),
         (Fault::RestartRelays, _) => {
             for relay in (0..world.network.tables.len()).filter(|_| world.random.random()) {
                 (world.network.tables[relay], world.network.restart_times[relay]) = (NoticeTable::default(), end_time);
@@ -122,8 +125,10 @@ fn list_seeds() -> std::ops::Range<u64> {
 #[test]
 fn campaign_finishes_from_matching_checkpoints_under_every_fault() {
     let mut kind_names = BTreeSet::new();
-    for seed in list_seeds() {
-        let outcomes = run_campaign(seed, &RECOVERABLE_FAULTS);
+    let long_cut_faults = [&RECOVERABLE_FAULTS[..], &[Fault::CutLinkForLong]].concat();
+    let campaigns = list_seeds().map(|seed| (seed, &RECOVERABLE_FAULTS[..]));
+    for (seed, faults) in campaigns.chain((0..50).map(|seed| (seed, &long_cut_faults[..]))) {
+        let outcomes = run_campaign(seed, faults);
         assert!(
             !outcomes.iter().any(|kind| matches!(kind, OutcomeKind::NoCheckpoint | OutcomeKind::Duplicate)),
             "{outcomes:?}"

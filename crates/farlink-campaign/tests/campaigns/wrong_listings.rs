@@ -162,10 +162,10 @@ fn known_issue_kill_before_the_first_checkpoint_of_a_site_with_a_longer_interval
     world.expect_outcome(NoCheckpoint, "lack all 2 checkpoints of another site");
 }
 
-/// Attempt 1 completes checkpoint 40 only at the first site, which sees new files after `delay_seconds`, and attempt 2
+/// Attempt 1 completes checkpoint `step` only at the first site, which sees new files after `delay_seconds`, and attempt 2
 /// completes it only at the others. Returns once attempt 3 has started, with its checkpoint.
-fn restart_beside_a_hidden_leftover(delay_seconds: u64) -> (World, u64) {
-    let mut world = World::start_campaign(40, |world| {
+fn restart_beside_a_hidden_leftover(step: u64, delay_seconds: u64, kills_launcher: bool) -> (World, u64) {
+    let mut world = World::start_campaign(step, |world| {
         world.hide_checkpoints(0..0);
         world.sites.iter_mut().for_each(|site| site.checkpoint_interval = 20);
         (world.sites[0].listing_delay, world.sites[0].has_late_discard) = (Duration::from_secs(delay_seconds), true);
@@ -174,25 +174,76 @@ fn restart_beside_a_hidden_leftover(delay_seconds: u64) -> (World, u64) {
     for process in &mut world.processes {
         process.command.as_mut().unwrap().pending_checkpoint = None;
     }
-    world.sites[0].disk.insert(40, Content::WrittenBy(attempt.id));
+    world.sites[0].disk.insert(step, Content::WrittenBy(attempt.id));
     (0..SITE_COUNT).for_each(|process| world.kill_ranks(process));
-    world.kill_during_checkpoint(1, 0, 40);
-    world.run_until(|world| world.processes[0].attempts.len() == 3);
-    let checkpoint = world.processes[0].attempts[2].1.checkpoint;
+    if kills_launcher {
+        (0..SITE_COUNT)
+            .for_each(|process| (world.processes[process].launcher, world.processes[process].command) = (None, None));
+        world.network.tables.fill_with(Default::default);
+        world.submit_all_sites();
+    }
+    let process = world.processes.len() - SITE_COUNT;
+    world.kill_during_checkpoint(1, process, step);
+    let find_third = |world: &World| {
+        world.processes[process].attempts.iter().map(|(_, attempt)| *attempt).find(|attempt| attempt.number == 3)
+    };
+    world.run_until(|world| find_third(world).is_some());
+    let checkpoint = find_third(&world).unwrap().checkpoint;
     (world, checkpoint)
 }
 
 #[test]
 fn leftover_that_is_listed_after_the_restart_is_not_attributed_to_it() {
-    let (mut world, checkpoint) = restart_beside_a_hidden_leftover(4);
-    assert_eq!(checkpoint, 20);
-    world.expect_outcome(Finished, "attempt 3");
+    for (step, delay_seconds, kills_launcher) in [(40, 4, false), (20, 4, false), (40, 3, true), (20, 3, true)] {
+        let (mut world, checkpoint) = restart_beside_a_hidden_leftover(step, delay_seconds, kills_launcher);
+        assert_eq!(checkpoint, step - 20);
+        world.expect_outcome(Finished, "attempt 3");
+    }
 }
 
-/// Attempt 3 should start from 20. The launcher observes the same as if attempt 2 had written that checkpoint.
+#[test]
+fn delay_in_one_attempt_costs_the_next_at_most_its_first_checkpoint() {
+    let mut world = World::start_campaign(1, |world| world.hide_checkpoints(0..0));
+    let end_time = world.now + Duration::from_secs(50);
+    world.sites[0].silence_time = Some(world.now);
+    world.run_until(|world| world.now >= end_time);
+    world.sites[0].silence_time = None;
+    world.kill_ranks(1);
+    world.run_until(|world| world.runs.get(1).is_some_and(|run| run.step == 19));
+    world.kill_ranks(1);
+    world.expect_outcome(Finished, "attempt 3");
+    assert_eq!(world.list_start_checkpoints(), [0, 0, 15]);
+}
+
+#[test]
+fn successor_waits_for_a_late_listing_of_the_last_checkpoint() {
+    let mut world = World::start_campaign(42, |world| world.sites[0].listing_delay = Duration::from_secs(15));
+    world.runs[0].run_log.signals.extend((0..SITE_COUNT).map(|site| SignalRequest { id: 7, site, number: 12 }));
+    world.expect_outcome(Signaled, "signal 12");
+    world.submit_all_sites();
+    world.expect_outcome(Finished, "attempt 2");
+    assert_eq!(world.list_start_checkpoints(), [0, 43]);
+}
+
+/// The second site's listing shows its checkpoints in bursts, as that of a site that the others run ahead of.
+#[test]
+fn lag_that_a_site_has_made_up_before_is_no_stuck_listing() {
+    let mut world = World::start_campaign(1, |_| {});
+    world.run_until(|world| {
+        world.sites[1].max_listed_checkpoint = (world.runs[0].step - 1) / 20 * 20;
+        world.runs[0].step == 39
+    });
+    world.kill_ranks(1);
+    world.sites[1].disk.retain(|step, _| *step <= 20);
+    world.sites[1].max_listed_checkpoint = u64::MAX;
+    world.expect_outcome(Finished, "attempt 2");
+    assert_eq!(world.list_start_checkpoints(), [0, 20]);
+}
+
+/// Attempt 3 should start from 0. The launcher observes the same as if attempt 2 had written that checkpoint.
 #[test]
 fn known_issue_leftover_that_is_listed_a_whole_interval_late_is_attributed_to_the_next_attempt() {
-    let (world, checkpoint) = restart_beside_a_hidden_leftover(10);
-    assert_eq!(checkpoint, 40);
-    assert_ne!(world.sites[0].disk[&40], world.sites[1].disk[&40]);
+    let (world, checkpoint) = restart_beside_a_hidden_leftover(20, 14, false);
+    assert_eq!(checkpoint, 20);
+    assert_ne!(world.sites[0].disk[&20], world.sites[1].disk[&20]);
 }

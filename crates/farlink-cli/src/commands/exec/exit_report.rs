@@ -21,7 +21,7 @@ impl<'a> ExitReporter<'a> {
         Self { job, site, client: OperatorClient::new(job, secret, REPORT_TIMEOUT) }
     }
 
-    /// Sends `request`, which reports the exit of `rank`, to every relay of the site on threads of `scope`.
+    /// Sends `request`, which is a report on `rank`, to every relay of the site on threads of `scope`.
     pub fn send_report<'scope>(&'scope self, scope: &'scope Scope<'scope, '_>, rank: u32, request: &OperatorRequest) {
         for relay in self.job.sites[self.site].relays.clone() {
             let request = request.clone();
@@ -37,10 +37,15 @@ impl<'a> ExitReporter<'a> {
         }
     }
 
-    /// Adds to the log of the run `run_id` that a rank has got the signal `number`. Returns whether a relay has answered.
-    pub fn report_signal(&self, run_id: u64, number: i32) -> bool {
+    /// Returns the request that adds to the log of the run `run_id` that a rank has got the signal `number`.
+    pub fn describe_signal(&self, run_id: u64, number: i32) -> OperatorRequest {
         let signals = vec![SignalRequest { id: OBSERVED_SIGNAL_ID, site: self.job.sites.len(), number }];
-        let request = &OperatorRequest::SendSignals { run_id, signals };
+        OperatorRequest::SendSignals { run_id, signals }
+    }
+
+    /// Sends the request of `describe_signal`, and returns whether a relay has answered.
+    pub fn report_signal(&self, run_id: u64, number: i32) -> bool {
+        let request = &self.describe_signal(run_id, number);
         thread::scope(|scope| {
             let send_request = |relay| move || self.client.send_report(relay, Network::Lan, request.clone());
             let relays = self.job.sites[self.site].relays.clone();

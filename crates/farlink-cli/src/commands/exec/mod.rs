@@ -34,6 +34,7 @@ use farlink_config::{
     ConfigError, Job, LABEL_VARIABLE, RUN_VARIABLE, RankEnvironment, RunLabel, Secret, print_diagnostic,
 };
 use farlink_proto::OperatorRequest;
+use farlink_runtime::{RunRecord, RunStage};
 use tempfile::TempPath;
 
 use self::exit_report::{ExitReporter, PendingStart};
@@ -210,9 +211,19 @@ fn supervise_ranks(arguments: Arguments) -> anyhow::Result<(u8, Option<i32>)> {
         let (mut fatal_signal, mut has_reported_preload) = (None, false);
         let report_exit =
             |rank, run_id| reporter.send_report(scope, rank, &OperatorRequest::ReportExitBehindScript { run_id, rank });
-        while let Some((rank, pid, status)) =
-            supervisor.wait_for_exit(|| script_watch.poll_ranks(|rank| outcome.read_record(rank).ok(), report_exit))?
-        {
+        let (first_rank, mut has_reported_signal) =
+            (job.sites[site].ranks.start + launch.ranks.start, attempt.is_none());
+        while let Some((rank, pid, status)) = supervisor.wait_for_exit(|stop_signal| {
+            // The signal's sender may kill this process between the finalize and the report after the last exit.
+            if let Some(signal) = stop_signal.filter(|_| !has_reported_signal)
+                && let Ok(RunRecord { stage: RunStage::Joined, run_id: Some(run_id), .. }) =
+                    outcome.read_record(first_rank)
+            {
+                has_reported_signal = true;
+                reporter.send_report(scope, first_rank, &reporter.describe_signal(run_id, signal));
+            }
+            script_watch.poll_ranks(|rank| outcome.read_record(rank).ok(), report_exit)
+        })? {
             script_watch.remove_child(rank);
             let stage = read_join_marker(&join_markers[&rank]);
             let is_early = stage != JoinStage::Joining;

@@ -100,10 +100,10 @@ impl Supervisor {
     }
 
     /// Blocks until a child ends and returns its world rank, process id and status, or `None` if no child is left.
-    /// Meanwhile it calls `run_timer`, which returns the time until it is due again.
+    /// Meanwhile it calls `run_timer` with `stop_signal`, which returns the time until it is due again.
     pub fn wait_for_exit(
         &mut self,
-        mut run_timer: impl FnMut() -> Option<Duration>,
+        mut run_timer: impl FnMut(Option<i32>) -> Option<Duration>,
     ) -> io::Result<Option<(u32, u32, ExitStatus)>> {
         while !self.children.is_empty() {
             for index in 0..self.children.len() {
@@ -112,7 +112,7 @@ impl Supervisor {
                     return Ok(Some((world_rank, child.id(), status)));
                 }
             }
-            let timeout = run_timer().into_iter().chain(self.signals.compute_timeout()).min();
+            let timeout = run_timer(self.stop_signal).into_iter().chain(self.signals.compute_timeout()).min();
             if let Some(information) = take_signal(&create_signal_set(None), timeout) {
                 self.handle_signal(&information)?;
             }

@@ -7,7 +7,7 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, ensure};
-use farlink_campaign::History;
+use farlink_campaign::{History, Observations};
 use farlink_config::ConfigError;
 use rustix::io::{FdFlags, fcntl_setfd};
 use serde::{Deserialize, Serialize};
@@ -21,10 +21,13 @@ struct Contents {
     site: String,
     history: History,
     checksum: u32,
+    /// `History::observations` and its checksum. Release be13269d ignores this field, and saves the record without it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    observations: Option<(Observations, u32)>,
 }
 
-fn compute_checksum(site_name: &str, history: &History) -> u32 {
-    farlink_codec::compute_crc(&serde_json::to_vec(&(site_name, history)).expect("a history is valid JSON"))
+fn compute_checksum(site_name: &str, part: &impl Serialize) -> u32 {
+    farlink_codec::compute_crc(&serde_json::to_vec(&(site_name, part)).expect("a history is valid JSON"))
 }
 
 pub struct CampaignRecord {
@@ -64,8 +67,12 @@ impl CampaignRecord {
                 Err(error) if error.kind() == ErrorKind::NotFound => return Ok(History::default()),
                 result => result?,
             };
-            let Contents { site, history, checksum } = serde_json::from_slice(&bytes)?;
+            let Contents { site, mut history, checksum, observations } = serde_json::from_slice(&bytes)?;
             ensure!(checksum == compute_checksum(&site, &history), "its checksum is wrong");
+            if let Some((observations, checksum)) = observations {
+                ensure!(checksum == compute_checksum(&site, &observations), "its checksum is wrong");
+                history.observations = observations;
+            }
             ensure!(site == self.site_name, "it belongs to site {site:?}");
             Ok(history)
         };
@@ -75,7 +82,12 @@ impl CampaignRecord {
     /// Replaces the file atomically, and returns once the new one is durable.
     pub fn save_history(&self, history: History) -> anyhow::Result<()> {
         let checksum = compute_checksum(&self.site_name, &history);
-        let text = serde_json::to_string(&Contents { site: self.site_name.clone(), history, checksum })? + "\n";
+        let observations =
+            Some(history.observations.clone()).filter(|observations| *observations != Observations::default());
+        let observations =
+            observations.map(|observations| (observations, compute_checksum(&self.site_name, &history.observations)));
+        let text =
+            serde_json::to_string(&Contents { site: self.site_name.clone(), history, checksum, observations })? + "\n";
         let write_file = || {
             let new_path = self.path.with_added_extension("new");
             let mut file = File::create(&new_path)?;
@@ -105,5 +117,23 @@ mod tests {
         fs::write(record.get_path(), text).unwrap();
         record.save_history(record.load_history().unwrap()).unwrap();
         assert_eq!(fs::read_to_string(record.get_path()).unwrap(), text);
+    }
+
+    #[test]
+    fn observations_are_checked_and_leave_the_part_that_release_be13269d_reads_unchanged() {
+        let earlier_text = include_str!("../../../../farlink-campaign/tests/campaigns/be13269d.campaign");
+        let directory = tempfile::tempdir().unwrap();
+        let record = CampaignRecord::lock_record(directory.path().join("record"), "ocean").unwrap().unwrap();
+        fs::write(record.get_path(), earlier_text).unwrap();
+        let mut history = record.load_history().unwrap();
+        let observations = serde_json::to_string(&history.observations).unwrap();
+        history.observations =
+            serde_json::from_str(&observations.replace("\"is_sealed\":false", "\"is_sealed\":true")).unwrap();
+        record.save_history(history.clone()).unwrap();
+        assert_eq!(record.load_history().unwrap(), history);
+        let text = fs::read_to_string(record.get_path()).unwrap();
+        assert!(text.starts_with(earlier_text.strip_suffix("}\n").unwrap()), "{text}");
+        fs::write(record.get_path(), text.replace("\"is_sealed\":true", "\"is_sealed\":false")).unwrap();
+        assert!(record.load_history().is_err());
     }
 }
