@@ -22,7 +22,7 @@ One observation stays ambiguous: site A lists checkpoints that B never has. B ma
 | Time | Rule 3 waits as long as the attempt has run, since waiting longer costs more than the work at risk. The limits are 5 s and the 60 s for which NFS caches a directory by default |
 | B's command has succeeded | No kill explains the gap, so every site stops |
 | The number of A's checkpoints between two common ones | A lead of over twice that stops every site. With equal intervals, that is the former limit of two |
-| A lag that B has made up before | Sites that exchange data less often than they write can be further apart. B counts its lag from A's notices, and the limit is one more |
+| A lag that B has made up before | Sites that exchange data less often than they write can be further apart. B counts its lag from A's notices, and the limit grows by that |
 | B has never listed a checkpoint | Its script is unproven, so two at A stop every site, or three after a signal |
 
 ## Options that were rejected

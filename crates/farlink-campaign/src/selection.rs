@@ -220,7 +220,7 @@ impl<'a> Survey<'a> {
             // A listing that has never had a checkpoint may be unable to show one.
             let max_count = match newest_checkpoint {
                 0 => 1 + usize::from(self.offers.iter().any(|offer| offer.evidence.has_signal)),
-                _ => MAX_LEAD_INTERVALS.max(offer.max_lag_count + 1) * self.count_interval_checkpoints(other),
+                _ => (MAX_LEAD_INTERVALS + offer.max_lag_count) * self.count_interval_checkpoints(other),
             };
             let &&(number, origin) = later.last()?;
             if Some(origin) == completed_origin {

@@ -265,9 +265,11 @@ impl Launcher {
         let may_exist = |checkpoint: &u64| !self.settings.can_discard || *checkpoint <= attempt.checkpoint;
         checkpoints.extend(listing.iter().copied().chain(recorded).filter(may_exist));
         let attempt = *attempt;
-        self.leftover_end_time = self.leftover_end_time.max(now + compute_leftover_window(&self.history.observations));
+        let leftover_end_time = self.leftover_end_time.max(now + compute_leftover_window(&self.history.observations));
         self.status.newest_checkpoint = 0;
         self.history.begin_attempt(attempt, selection, &checkpoints, earlier_ranks);
+        // A late writer already makes the first new checkpoint unusable, and a second mark would cost the next one too.
+        self.leftover_end_time = if self.history.has_late_writer() { now } else { leftover_end_time };
         (self.started_count, self.status.is_running, self.wait_start_time) = (self.started_count + 1, true, now);
         self.phase = Phase::Attempting(Box::new(AttemptState::new(now, attempt, is_locked)));
         self.actions.push_back(Action::StartAttempt(

@@ -65,6 +65,20 @@ fn late_writers_of_every_site_cost_one_checkpoint_without_a_signal() {
 }
 
 #[test]
+fn long_silence_before_the_failure_costs_only_the_late_writers_checkpoint() {
+    let mut world = World::start_campaign(9, World::use_several_files);
+    let end_time = world.now + Duration::from_secs(30);
+    world.sites[0].silence_time = Some(world.now);
+    world.run_until(|world| world.now >= end_time);
+    world.sites[0].silence_time = None;
+    world.pause_rank(0, Time(u64::MAX), false);
+    world.run_until(|world| world.runs.get(1).is_some_and(|run| run.step == 19));
+    world.kill_ranks(1);
+    world.expect_outcome(Finished, "attempt 3");
+    assert_eq!(world.list_start_checkpoints(), [0, 5, 15]);
+}
+
+#[test]
 fn checkpoint_that_is_supplied_after_a_silent_rank_is_kept() {
     let mut world = World::start_campaign(9, World::use_several_files);
     world.pause_rank(0, Time(u64::MAX), false);
