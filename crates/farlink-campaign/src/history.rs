@@ -203,6 +203,10 @@ impl History {
         }
     }
 
+    pub(crate) fn attribute_to_last_attempt(&mut self, checkpoint: u64) {
+        self.origins.extend(self.last_attempt.map(|attempt| (checkpoint, attempt.into())));
+    }
+
     /// Records that `attempt` starts while the site may have the `checkpoints`, and no others after that of `attempt`.
     pub(crate) fn begin_attempt(
         &mut self,

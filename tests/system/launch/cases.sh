@@ -96,7 +96,7 @@ new_campaign_adopts_the_greatest_common_checkpoint() {
   start_launch ocean --list-checkpoints 'seq 0 20 40' --deadline 3h -- "${command[@]}"
   wait_for_output 'job of relay ocean-2 ends in (2h|1h 5).*may run for (3h|2h 5)' cat ocean.log
   wait_for_output 'waiting for the `farlink launch` of site atmosphere' cat ocean.log
-  start_launch atmosphere --list-checkpoints 'echo 0000000040; echo 30' --deadline 1h -- "${command[@]}"
+  start_launch atmosphere --list-checkpoints 'echo 0000000040; echo 30; echo 20' --deadline 1h -- "${command[@]}"
   expect_outcome ocean 0 '"outcome":"finished".*"early_relays":\["ocean-1","ocean-2"\]'
   expect_outcome atmosphere 0 '"attempts":\[\{"attempt":1,"checkpoint":40,.*"early_relays":\[\]'
   wait_for_output '^1 40 attempt-1-checkpoint-40-[0-9a-f]{16}$' cat ocean.variables
@@ -122,15 +122,17 @@ END
   [[ ! -e started ]]
 }
 
-# The atmosphere's checkpoints become invisible at the end of attempt 1. The ocean has two, or has one and the atmosphere
-# has listed it before.
+# The atmosphere's checkpoints are invisible, and the ocean has two. Or it has one, and the atmosphere's becomes invisible
+# after a listing has shown it.
 wrong_listing_beside_the_first_checkpoints_stops_every_site() {
   cat > model <<'END'
 #!/bin/sh
-for checkpoint in $1; do touch "$FARLINK_SITE/$checkpoint"; done
+directory=$FARLINK_SITE
+if [ "$FARLINK_SITE $2" = "atmosphere true" ]; then mv atmosphere unmounted && directory=unmounted; fi
+for checkpoint in $1; do touch "$directory/$checkpoint"; done
 [ "$FARLINK_SITE" = atmosphere ] || exec sleep 1000
 until [ -e "ocean/${1##* }" ] && eval "$2"; do sleep 0.1; done
-mv atmosphere unmounted
+[ -e unmounted ] || mv atmosphere unmounted
 exit 1
 END
   chmod +x model
@@ -148,7 +150,7 @@ END
     expect_outcomes 0 "\"attempt\":2,\"checkpoint\":${checkpoints##* },"
     rm -r atmosphere
   done <<'END'
-10 20|true|site ..atmosphere.. .*(lack all 2 checkpoints|no longer lists checkpoint [12]0)
+10 20|true|site ..atmosphere.. would then lack all 2 checkpoints
 10|grep -q '"10":' *.atmosphere.campaign|site ..atmosphere.. no longer lists checkpoint 10
 END
 }

@@ -35,6 +35,8 @@ pub(super) struct AttemptState {
     /// The newest checkpoint of the first listing that has followed the end of those locks, and has preceded any signal.
     pub unlocked_checkpoint: Option<u64>,
     pub pace: PaceMonitor,
+    /// The checkpoint that is unusable because it was listed too soon.
+    pub possible_leftover: Option<u64>,
     has_joined: bool,
     /// The runs with the attempt's label, in the order in which relays have reported them. A script may start several.
     run_ids: Vec<u64>,
@@ -77,6 +79,7 @@ impl AttemptState {
             was_locked: is_locked,
             unlocked_checkpoint: (!is_locked).then_some(attempt.checkpoint),
             pace: PaceMonitor::default(),
+            possible_leftover: None,
             has_joined: false,
             run_ids: Vec::new(),
             has_settled: false,
@@ -272,7 +275,12 @@ impl Launcher {
                         // The last checkpoint may have been in progress when the lock ended, unless a later signal has asked for it.
                         let unlocked_checkpoint =
                             state.unlocked_checkpoint.filter(|_| !state.was_locked || state.has_signal());
+                        let possible_leftover = state.possible_leftover;
                         self.update_history(|history| {
+                            // The attempt has replaced all of it, or has reached it at no site.
+                            possible_leftover
+                                .into_iter()
+                                .for_each(|checkpoint| history.attribute_to_last_attempt(checkpoint));
                             let evidence = &mut history.observations.evidence;
                             (evidence.has_succeeded, evidence.unlocked_checkpoint) = (true, unlocked_checkpoint);
                         });

@@ -74,7 +74,12 @@ impl PaceMonitor {
 /// from the agreement and from the discard command. The next attempt needs about one interval for its own.
 pub(super) fn compute_leftover_window(Observations { evidence, min_interval, .. }: &Observations) -> Duration {
     let window = (evidence.quiet_duration * 3 / 4).min(min_interval.unwrap_or(Duration::MAX) / 2);
-    if evidence.has_succeeded { Duration::ZERO } else { window.min(MAX_LISTING_TIMEOUT) }
+    // The listings are too far apart to measure a shorter time.
+    if evidence.has_succeeded || window < MIN_REPETITION_TIME {
+        Duration::ZERO
+    } else {
+        window.min(MAX_LISTING_TIMEOUT)
+    }
 }
 
 impl Launcher {
@@ -104,7 +109,7 @@ impl Launcher {
                 // The last checkpoint of a run may come at any time.
                 if now < self.leftover_end_time && !state.is_ending() && first_checkpoint.is_some() {
                     history.record_listing(&first_checkpoint.into_iter().collect(), Origin::Ambiguous);
-                    self.leftover_end_time = now;
+                    (self.leftover_end_time, state.possible_leftover) = (now, first_checkpoint);
                 }
                 history.record_listing(&listing, attempt.into());
                 self.status.newest_checkpoint = listing.last().copied().unwrap_or(0);

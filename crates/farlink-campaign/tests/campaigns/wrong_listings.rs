@@ -216,6 +216,24 @@ fn delay_in_one_attempt_costs_the_next_at_most_its_first_checkpoint() {
 }
 
 #[test]
+fn early_checkpoint_of_a_successful_attempt_is_no_leftover() {
+    let mut world = World::start_campaign(39, |world| {
+        world.hide_checkpoints(0..0);
+        world.forbids_loss = true;
+        world.sites.iter_mut().for_each(|site| site.checkpoint_interval = 20);
+    });
+    world.kill_ranks(1);
+    world.run_until(|world| world.runs.len() == 2);
+    let (content, end_time) = (Content::WrittenBy(world.runs[1].attempt.id), world.now + Duration::from_secs(2));
+    world.sites.iter_mut().for_each(|site| site.disk.extend([(60, content)]));
+    world.run_until(|world| world.now >= end_time);
+    world.expect_outcome(Finished, "attempt 2");
+    world.submit_all_sites();
+    world.expect_outcome(Finished, "attempt 3");
+    assert_eq!(world.list_start_checkpoints(), [0, 20, 60]);
+}
+
+#[test]
 fn successor_waits_for_a_late_listing_of_the_last_checkpoint() {
     let mut world = World::start_campaign(42, |world| world.sites[0].listing_delay = Duration::from_secs(15));
     world.runs[0].run_log.signals.extend((0..SITE_COUNT).map(|site| SignalRequest { id: 7, site, number: 12 }));
