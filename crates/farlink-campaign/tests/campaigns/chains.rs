@@ -119,3 +119,13 @@ fn launcher_that_is_lost_before_the_join_costs_only_the_restart_timeout() {
     assert_eq!(world.processes[1].outcome.as_ref().unwrap().kind, SiteFailed { site: 0 });
     assert!(world.now - kill_time < Duration::from_secs(80), "{:?}", world.now - kill_time);
 }
+
+/// The other sites should ask for a successor, because that of the lost site may only be queued.
+#[test]
+fn known_issue_lost_launcher_whose_successor_is_queued_beyond_the_restart_timeout_ends_the_chain() {
+    let mut world = World::start_campaign(7, |_| {});
+    world.kill_launcher(0);
+    world.run_until(|world| !world.processes.iter().any(|process| process.is_active()));
+    let outcome = world.processes[1].outcome.as_ref().unwrap();
+    assert!(outcome.message.contains("--restart-timeout") && !outcome.requests_successor(), "{outcome:?}");
+}

@@ -265,3 +265,14 @@ fn known_issue_leftover_that_is_listed_a_whole_interval_late_is_attributed_to_th
     assert_eq!(checkpoint, 20);
     assert_ne!(world.sites[0].disk[&20], world.sites[1].disk[&20]);
 }
+
+/// The sites should restart from 20, because every listing is correct.
+#[test]
+fn known_issue_first_lead_of_three_checkpoints_after_a_change_of_the_interval_stops_the_campaign() {
+    let mut world =
+        World::start_campaign(21, |world| world.sites.iter_mut().for_each(|site| site.checkpoint_interval = 20));
+    world.sites[0].checkpoint_interval = 5;
+    world.run_until(|world| world.runs[0].step == 39);
+    world.kill_ranks(1);
+    world.expect_outcome(NoCheckpoint, "lack all 3 checkpoints of another site");
+}
