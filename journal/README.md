@@ -161,6 +161,7 @@ Decisions:
 - [A failure detector with bounded work](bounded-failure-detector.md)
 - [A dial without a free descriptor excluded a healthy peer](bug-dial-without-a-descriptor.md)
 - [The root of a gather kept 1 MiB for each peer](bug-buffers-of-idle-streams.md)
+- [Ranks that had returned were excluded with lost ones](bug-returned-ranks-in-a-silent-range.md)
 - [Idle pairs sent keepalives for the rest of the run](bug-keepalives-of-idle-pairs.md)
 - [The native channel](native-channel.md)
 

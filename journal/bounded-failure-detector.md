@@ -23,7 +23,8 @@ and then visit each host and each rank, with 16 probes outstanding. They take to
 has not been visited gets 80 probes a second.
 
 A rank's own silence may begin up to 1.5 s after its range's, because the failure has that slack. So an early failure needs a rank that no probe has reached by then, whose preceding ranks are all lost for the whole timeout, and which
-then stops for almost as long. Under MPI, that job has failed anyway. The earlier detector had the same case beyond its 512 dials in 0.1 s.
+then stops for almost as long. Under MPI, that job has failed anyway. The released detector had that case only beyond its 512 dials in 0.1 s:
+`known_issue_rank_that_pauses_among_many_lost_ones_is_excluded_with_them`.
 
 ## Steps, and wrong guesses
 
@@ -51,7 +52,7 @@ Now the failure of a range's first rank fills the window without tokens, and onl
 
 ## What it costs
 
-- The observers are told outside the budget, because they must start their timeouts in time. A rank whose answers all take 0.6 s therefore sends 4.5 times its usual probes, the maximum; at 3 s it is 1.9 times, and up to 0.5 s nothing more.
+- The observers are told outside the budget, because they must start their timeouts in time. A rank whose answers all take 0.6 s therefore sends 3.5 times its usual probes; at 1 s it is 3.6 times, at 3 s 2.1 times, and up to 0.5 s nothing more.
 - After late answers, and in a run's first 18 s, the observers learn of a silence after 0.5 s instead of 0.1 s.
 - Dials that have no answer are repeated every 0.3 s instead of 0.1 s, if a rank has more than four.
 

@@ -9,6 +9,9 @@
 **Fix.** A socket has keepalives only while a receive, a probe, an incomplete send or a timeout waits for its peer. An idle stream needs no system call. Its silence is no evidence, so an outage is dated no earlier than
 the stream's first check after it was idle. Closing idle sockets was rejected: a program that exchanges with all ranks in each step would repeat all handshakes.
 
+An independent, model-run test of that fix found that one probe without a match, or a cancelled receive, kept a peer awaited until its next message: 1,736 segments a second for 24 ranks instead of 642.
+A peer now counts as awaited for 2 s. Each round renews that for the posted receives, and a blocking probe does when the ring's records wake it.
+
 **Cost.** A cut between two hosts that both reach the others is timed from when one of their ranks waits for the other, not from when it began.
 
-**Tests.** `idle_pairs_send_no_packets` and `cut_of_an_idle_pair_fails_a_later_operation_in_time`.
+**Tests.** `idle_pairs_send_no_packets`, `cut_fails_a_blocking_probe_in_time` and `cut_of_an_idle_pair_fails_a_later_operation_in_time`.

@@ -25,4 +25,4 @@ all were within a host, and in eight the excluded rank had itself not run for 3.
 In the other three, no stall exceeded 2.8 s. A handshake over a Unix socket needs two turns of each rank and ended no silence, so shorter stalls could add up. Its proofs now count as input, like those over TCP.
 With 30 copies on six cores, neither version failed in 90 runs.
 
-**Test.** `messages_over_shared_memory_restart_the_timeout_of_a_probe`.
+**Tests.** `messages_over_shared_memory_restart_the_timeout_of_a_probe` and `handshake_over_a_unix_socket_counts_as_input_of_each_rank`.

@@ -619,7 +619,8 @@ mod tests {
         (probe_times, failures)
     }
 
-    /// Above 0.5 s, each late answer of the successor adds eight observers and the first round of a search.
+    /// Above 0.5 s, the limit is 80 searches with their observers and first rounds, and the 120 tokens of a minute. Later
+    /// answers allow fewer searches.
     #[test]
     fn late_answers_do_not_multiply_the_probes() {
         for failure_timeout in [30, 600].map(Duration::from_secs) {
@@ -630,8 +631,8 @@ mod tests {
                 times.len()
             };
             let normal_count = count_probes(10);
-            for latency in [150, 300, 500, 600, 1000, 3000, 7000] {
-                let max_count = if latency <= 500 { normal_count + 30 } else { 5 * normal_count };
+            let limits = [150, 300, 500].map(|latency| (latency, normal_count + 30));
+            for (latency, max_count) in limits.into_iter().chain([(600, 920), (1000, 920), (3000, 540), (7000, 540)]) {
                 let late_count = count_probes(latency);
                 assert!(late_count <= max_count, "{late_count} probes at {latency} ms, {normal_count} at 10 ms");
             }
@@ -762,6 +763,45 @@ mod tests {
                 assert!(failures.values().all(|time| expected.contains(time)), "{failures:?}");
             }
         }
+    }
+
+    #[test]
+    fn ranks_that_return_before_the_timeout_are_not_excluded_with_lost_ones() {
+        // The silent ranks, those of them that return, and the host of each rank.
+        let cases: [(u32, Range<u32>, fn(u32) -> u32); 5] = [
+            (40, 11..40, |rank| rank),
+            (64, 42..64, |rank| rank / 32),
+            (96, 50..51, |rank| rank / 32),
+            (2560, 1280..1312, |rank| rank / 32),
+            (5120, 352..5120, |rank| rank / 32),
+        ];
+        for (end, returning_ranks, get_host) in cases {
+            for duration in [2000, 8000, 9900, 10_000].map(Duration::from_millis) {
+                let get_silence = |rank| match rank {
+                    _ if returning_ranks.contains(&rank) => FAULT_TIME..FAULT_TIME + duration,
+                    _ if rank < end => FAULT_TIME..Duration::MAX,
+                    _ => Range::default(),
+                };
+                let (failures, _) = run_large_site(FAILURE_TIMEOUT, get_host, get_silence);
+                assert!((1..returning_ranks.start).all(|rank| failures.contains_key(&rank)));
+                let excluded_rank = failures.keys().find(|rank| returning_ranks.contains(rank));
+                assert_eq!(excluded_rank, None, "{returning_ranks:?} return after {duration:?}");
+            }
+        }
+    }
+
+    /// Correct: rank 100 does not fail, because its pause is no longer than the timeout.
+    #[test]
+    fn known_issue_rank_that_pauses_among_many_lost_ones_is_excluded_with_them() {
+        let (failure_timeout, pause_start) = (Duration::from_mins(1), FAULT_TIME + Duration::from_secs(3));
+        let get_silence = |rank| match rank {
+            100 => pause_start..pause_start + failure_timeout,
+            ..128 => FAULT_TIME..Duration::MAX,
+            _ => Range::default(),
+        };
+        let (failures, _) = run_large_site(failure_timeout, |rank| rank / 128, get_silence);
+        assert!(failures.keys().copied().eq(1..128));
+        assert!(failures[&100] < pause_start + failure_timeout, "{:?}", failures[&100]);
     }
 
     #[test]

@@ -18,7 +18,8 @@ use super::timeout::Timeout;
 
 /// The number of outstanding probes from which a new one replaces another. The two at the ends of a range are never replaced.
 pub(crate) const MAX_PROBE_COUNT: usize = 16;
-/// The most new probes in the first round of a range, in a later one, and once half of its timeout has passed without a visit.
+/// The most new probes in the first round of a range, in a later one, and once half of its timeout has passed without a visit,
+/// or all of it.
 const FIRST_ROUND_PROBE_COUNT: usize = 3;
 const ROUND_PROBE_COUNT: usize = 4;
 const URGENT_ROUND_PROBE_COUNT: usize = 8;
@@ -53,6 +54,14 @@ pub(crate) struct SilentRange {
     /// The distance at which the current pass continues, and the number of complete ones.
     cursor: u32,
     pass_count: u32,
+    /// Whether the passes have begun anew at `expiry`, to find the ranks that have returned since their visit.
+    has_final_passes: bool,
+}
+
+impl SilentRange {
+    fn restart_passes(&mut self) {
+        (self.cursor, self.pass_count) = (self.distances.start, 0);
+    }
 }
 
 /// Where the hosts of a site begin. Both lists are sorted distances, and empty while contacts are missing.
@@ -156,6 +165,8 @@ impl Search {
         self.probes.entry(distance).and_modify(|probe| probe.start_time = probe.start_time.max(time));
         let is_ended = |range: &SilentRange| range.distances.contains(&distance) && time >= range.start_time;
         let Some(index) = self.ranges.iter().position(is_ended) else { return };
+        // Other ranks may have returned with this one.
+        self.ranges[index].restart_passes();
         let range = self.ranges[index].clone();
         if let Some((&start, probe)) = self.probes.range(distance + 1..range.distances.end).next() {
             let expiry = range.expiry.max(probe.timeout.expiry);
@@ -195,7 +206,14 @@ impl Search {
             // A stall, congestion or a lack of tokens can delay the search beyond `MAX_SEARCH_DELAY`.
             let min_expiry = now + self.failure_timeout + RANGE_DELAY - MAX_SEARCH_DELAY;
             let expiry = min_expiry.max(probe.timeout.expiry + RANGE_DELAY);
-            self.ranges.push(SilentRange { distances, expiry, start_time: now, cursor: start, pass_count: 0 });
+            self.ranges.push(SilentRange {
+                distances,
+                expiry,
+                start_time: now,
+                cursor: start,
+                pass_count: 0,
+                has_final_passes: false,
+            });
         }
     }
 
@@ -203,7 +221,11 @@ impl Search {
     pub(crate) fn run_round(&mut self, now: Instant, is_live: impl Fn(u32) -> bool) -> SearchRound {
         let mut round = SearchRound::default();
         for index in 0..self.ranges.len() {
-            let distances = &mut self.ranges[index].distances;
+            let range = &mut self.ranges[index];
+            if now >= range.expiry && !std::mem::replace(&mut range.has_final_passes, true) {
+                range.restart_passes();
+            }
+            let distances = &mut range.distances;
             let start = distances.clone().find(|distance| is_live(*distance)).unwrap_or(distances.end);
             // A failure is no false alarm, and the next ranks may have exited too, so their probes need no tokens.
             let has_failure = std::mem::replace(&mut distances.start, start) != start;
@@ -240,7 +262,7 @@ impl Search {
         let (is_visited, token_count) = (range.pass_count >= FULL_PASS_COUNT, self.count_tokens(now));
         if now == range.start_time {
             FIRST_ROUND_PROBE_COUNT
-        } else if !is_visited && now + self.failure_timeout / 2 >= range.expiry {
+        } else if now >= range.expiry || (!is_visited && now + self.failure_timeout / 2 >= range.expiry) {
             URGENT_ROUND_PROBE_COUNT.saturating_sub(started_count)
         } else if is_visited {
             usize::from(token_count == MAX_TOKEN_COUNT)

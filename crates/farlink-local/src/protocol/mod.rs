@@ -53,8 +53,8 @@ struct Peer {
     has_connected: bool,
     /// Whether this rank keeps its subscription to the peer for good.
     is_watched: bool,
-    /// The value of `next_incoming_sequence` when a receive or a probe last waited for the peer.
-    awaited_sequence: Option<u64>,
+    /// The value of `next_incoming_sequence` when a receive or a probe last waited for the peer, and the time of that.
+    last_wait: Option<(u64, Instant)>,
 }
 
 impl Peer {
@@ -76,7 +76,7 @@ impl Peer {
             is_connecting: false,
             has_connected: false,
             is_watched: false,
-            awaited_sequence: None,
+            last_wait: None,
         })
     }
 
@@ -159,6 +159,8 @@ pub(super) struct Protocol {
     store_deadline: Option<Instant>,
     /// The result of `get_site_deadline` at the last call of `handle_timeout`.
     reported_deadline: Instant,
+    /// The time of that call.
+    timer_time: Instant,
     /// Whether notices have arrived that the pending operations do not reflect yet.
     has_new_failures: bool,
     has_new_summary: bool,
@@ -215,6 +217,7 @@ impl Protocol {
             first_rejection: None,
             store_deadline: None,
             reported_deadline: now,
+            timer_time: now,
             has_new_failures: false,
             has_new_summary: false,
             token: None,
@@ -522,6 +525,7 @@ impl Protocol {
 
     /// Runs the timers that are due, and returns the time at which the next one is.
     pub(super) fn handle_timeout(&mut self, now: Instant) -> Instant {
+        self.timer_time = now;
         self.reported_deadline = self.run_site_timers(now);
         if !self.inbox.can_store_deferred_message() {
             self.store_deadline = None;

@@ -18,6 +18,8 @@ use crate::record::{Control, Notice};
 
 /// The least time between two summaries that only forward other ranks' progress.
 const SUMMARY_INTERVAL: Duration = Duration::from_millis(5);
+/// The time for which a peer counts as awaited after a probe, or after the last round that found a receive for it.
+const WAIT_DURATION: Duration = Duration::from_secs(2);
 /// The padding of a payload probe exceeds a jumbo packet. Each of its records fits the buffer of `write_control`.
 const PADDING_RECORD_COUNT: usize = 24;
 const PADDING_RECORD_LENGTH: usize = 400;
@@ -84,8 +86,15 @@ impl Protocol {
     /// Reports that this rank has lacked the resources to dial `rank` for `duration`, which is no evidence about `rank`.
     pub(crate) fn handle_local_dial_failure(&mut self, rank: u32, duration: Duration, now: Instant) {
         self.iter_monitors().for_each(|monitor| monitor.record_input(rank, now));
-        if duration > self.get_failure_timeout() {
+        if duration <= self.get_failure_timeout() {
+            return;
+        }
+        // The probes of a search and of an observer are dispensable, unlike messages and the successor.
+        self.iter_monitors().for_each(|monitor| monitor.forget_rank(rank));
+        if self.needs_socket(rank) {
             self.add_notice(Notice { ranks: self.rank..self.rank + 1, observer: Some(rank) });
+        } else {
+            self.get_peer(rank).is_connecting = false;
         }
     }
 
@@ -223,24 +232,26 @@ impl Protocol {
         }
     }
 
-    /// Subscribes to `rank` for good, unless it is this rank, and awaits it until its next message.
+    /// Subscribes to `rank` for good, unless it is this rank, and awaits it until its next message, for `WAIT_DURATION`.
     pub(crate) fn watch_rank(&mut self, rank: u32) {
         if rank == self.rank {
             return;
         }
-        let peer = self.get_peer(rank);
-        peer.awaited_sequence = Some(peer.next_incoming_sequence);
+        let (time, peer) = (self.timer_time, self.get_peer(rank));
+        peer.last_wait = Some((peer.next_incoming_sequence, time));
         if !std::mem::replace(&mut peer.is_watched, true) {
             self.subscribe_peer(rank).outbox.push_control(Control::Subscribe);
         }
     }
 
-    /// Subscribes to the parent in the tree. That of an odd index is the predecessor, which subscribes by itself.
     pub(super) fn watch_parent(&mut self) {
+        self.find_parent().into_iter().for_each(|parent| self.watch_rank(parent));
+    }
+
+    /// Returns the parent in the tree. That of an odd index is the predecessor, which subscribes by itself.
+    fn find_parent(&self) -> Option<u32> {
         let index = self.rank - self.site_ranks.start;
-        if index > 0 && index.is_multiple_of(2) {
-            self.watch_rank(self.rank - (1 << index.trailing_zeros()));
-        }
+        (index > 0 && index.is_multiple_of(2)).then(|| self.rank - (1 << index.trailing_zeros()))
     }
 
     /// Runs the timers of the probes and the summary, and returns the time at which the next one is due.
@@ -413,8 +424,11 @@ impl Protocol {
 
     /// Returns whether an operation or a timeout waits for `rank`, so that this rank must notice a cut without sending.
     pub(crate) fn is_awaiting(&self, rank: u32) -> bool {
-        let is_awaited =
-            |peer: &Peer| peer.awaited_sequence == Some(peer.next_incoming_sequence) || peer.outbox.count_sends() > 0;
+        let is_recent = |time| self.timer_time < time + WAIT_DURATION || self.find_parent() == Some(rank);
+        let is_awaited = |peer: &Peer| {
+            peer.last_wait.is_some_and(|(sequence, time)| sequence == peer.next_incoming_sequence && is_recent(time))
+                || peer.outbox.count_sends() > 0
+        };
         self.peers.get(&rank).is_some_and(|peer| is_awaited(peer)) || self.monitor.is_timing(rank)
     }
 

@@ -28,6 +28,12 @@ fn idle_pairs_send_no_packets() {
         pairs.clone().for_each(|(source, destination)| assert_delivery(&endpoints, source, destination));
         // Each rank sends eight probes of at most four segments in 2 s. Keepalives would add at least 1,104.
         wait_until(|| count_segments() < u64::from(RANK_COUNT) * 8 * 4);
+        for (source, destination) in pairs.clone() {
+            let pattern = Pattern { source: Some(source), context: 0, tag: None };
+            assert_eq!(endpoints[destination as usize].probe_message(&pattern, None, false), Ok(None));
+        }
+        thread::sleep(Duration::from_secs(1));
+        wait_until(|| count_segments() < u64::from(RANK_COUNT) * 8 * 4);
         pairs.for_each(|(source, destination)| assert_delivery(&endpoints, destination, source));
     });
 }
@@ -66,6 +72,25 @@ fn cut_of_an_idle_pair_fails_a_later_operation_in_time() {
     });
 }
 
+/// The thread sleeps in its probe for longer than one call keeps a peer awaited.
+#[test]
+fn cut_fails_a_blocking_probe_in_time() {
+    let site = CuttableSite::start_ranks(FAILURE_TIMEOUT);
+    let [(endpoint, peer), _] = site.get_pair();
+    let pattern = Pattern { source: Some(peer), context: 0, tag: None };
+    thread::scope(|scope| {
+        let deadline = Some(Instant::now() + TEST_TIMEOUT);
+        let prober = scope
+            .spawn(move || endpoint.wait_until(deadline, || endpoint.probe_message(&pattern, None, false).is_err()));
+        thread::sleep(2 * FAILURE_TIMEOUT);
+        let start = Instant::now();
+        site.cut_pair();
+        assert!(prober.join().unwrap());
+        let elapsed = start.elapsed();
+        assert!((FAILURE_TIMEOUT..FAILURE_TIMEOUT + Duration::from_secs(3)).contains(&elapsed), "{elapsed:?}");
+    });
+}
+
 #[test]
 fn isolated_ranks_dial_a_bounded_number_of_peers() {
     const RANK_COUNT: u32 = 64;
@@ -85,19 +110,38 @@ fn isolated_ranks_dial_a_bounded_number_of_peers() {
     });
 }
 
+/// Runs `body` on six connected hosts while this process has no free descriptor.
+fn run_without_descriptors<R>(body: impl FnOnce(&[LocalEndpoint]) -> R) -> (Vec<LocalEndpoint>, R) {
+    let endpoints = start_separate_hosts(6, FAILURE_TIMEOUT);
+    // A pair with messages keeps its socket after a probe, so the tree needs no new ones.
+    [2, 4].into_iter().for_each(|child| assert_delivery(&endpoints, 0, child));
+    let is_dialing =
+        |endpoint: &LocalEndpoint| (0..6).any(|peer| endpoint.core.lock_state().protocol.is_connecting(peer));
+    wait_until(|| !endpoints.iter().any(is_dialing));
+    let limit = getrlimit(Resource::Nofile);
+    setrlimit(Resource::Nofile, Rlimit { current: Some(0), ..limit }).unwrap();
+    let result = body(&endpoints);
+    setrlimit(Resource::Nofile, limit).unwrap();
+    (endpoints, result)
+}
+
+#[test]
+fn search_without_a_free_descriptor_excludes_no_rank() {
+    run_in_namespace(|| {
+        let (endpoints, ()) = run_without_descriptors(|endpoints| {
+            run_while_paused(&endpoints[2..3], || thread::sleep(FAILURE_TIMEOUT / 2));
+            thread::sleep(2 * FAILURE_TIMEOUT);
+        });
+        (0..6).for_each(|rank| assert_delivery(&endpoints, rank, (rank + 2) % 6));
+    });
+}
+
 #[test]
 fn rank_without_a_free_descriptor_does_not_exclude_its_peer() {
     run_in_namespace(|| {
-        let endpoints = start_separate_hosts(6, FAILURE_TIMEOUT);
-        // The dials of the tree have ended by then.
-        wait_until(|| {
-            (0..6).all(|rank| (0..6).all(|peer| !endpoints[rank].core.lock_state().protocol.is_connecting(peer)))
+        let (endpoints, result) = run_without_descriptors(|endpoints| {
+            wait_result(&endpoints[1], &post_send(&endpoints[1], 3, Layout::BYTES, create_payload(0, 1 << 20)))
         });
-        let limit = getrlimit(Resource::Nofile);
-        setrlimit(Resource::Nofile, Rlimit { current: Some(0), ..limit }).unwrap();
-        let result =
-            wait_result(&endpoints[1], &post_send(&endpoints[1], 3, Layout::BYTES, create_payload(0, 1 << 20)));
-        setrlimit(Resource::Nofile, limit).unwrap();
         let error = result.unwrap_err();
         let is_own_failure = |cause: &Cause| matches!(cause, Cause::Unreachable { source: 3, destination: 1, .. });
         assert!(matches!(&error, Error::Failed(cause) if is_own_failure(cause)), "{error}");
