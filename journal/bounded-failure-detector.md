@@ -53,7 +53,7 @@ Now the failure of a range's first rank fills the window without tokens, and onl
 ## What it costs
 
 - The observers are told outside the budget, because they must start their timeouts in time. A rank whose answers all take 0.6 s therefore sends 3.5 times its usual probes; at 1 s it is 3.6 times, at 3 s 2.1 times, and up to 0.5 s nothing more.
-- After late answers, and in a run's first 18 s, the observers learn of a silence after 0.5 s instead of 0.1 s.
+- After late answers, and in a run's first 18 s, the observers learn of a silence after 0.5 s instead of 0.1 s. They date their timeouts as if they had not, because an observer without a quorum had only 45 ms left of its 3 s.
 - Dials that have no answer are repeated every 0.3 s instead of 0.1 s, if a rank has more than four.
 
 **Tests.** `site_recovers_from_a_cut_of_a_third_of_its_hosts`, `site_recovers_from_late_answers_of_all_ranks`, `bounded_probes_find_the_end_of_any_loss`, `live_host_or_rank_among_lost_ones_is_not_excluded`,

@@ -4,7 +4,7 @@
 //! a [`Search`] times the ranks behind it too, so the ranks of a lost host time out together.
 //!
 //! A timeout must outlive the rank that runs it, so that rank names its silent successor to a few *backup observers*.
-//! Each probes it and searches by itself. No time passes between ranks, so a stale request cannot shorten a timeout.
+//! Each probes it and searches by itself. A stale request shortens a timeout by at most 0.2 s, which is within its slack.
 //!
 //! Only an answer ends a timeout, but any data from the rank restarts it: a probe and its answer may wait behind payload.
 //!
@@ -22,7 +22,7 @@ use std::ops::Range;
 use std::time::{Duration, Instant};
 
 use super::quorum::QuorumCheck;
-use super::search::{Placement, Search};
+use super::search::{EXTRA_SEARCH_DELAY, Placement, Search};
 use super::timeout::Timeout;
 
 /// The time between two probes while every rank answers.
@@ -81,7 +81,7 @@ pub(crate) struct Monitor {
     outage_timeouts: BTreeMap<u32, Timeout>,
     /// The rank of the last periodic probe, until it answers or the backup observers are told of it.
     probed_successor: Option<u32>,
-    /// Other ranks' suspects, until their probes start, and the delay of each one's timeout.
+    /// Other ranks' suspects, until their probes start, and the time by which each was named late.
     due_suspects: BTreeMap<u32, Duration>,
     /// The backup observers that have not answered. They are timed in `outage_timeouts`, until no probe is outstanding.
     silent_observers: BTreeSet<u32>,
@@ -189,10 +189,10 @@ impl Monitor {
         probes.chain(outages).map(|(rank, timeout)| (measure_silence(timeout), rank)).max()
     }
 
-    /// Makes this rank a backup observer of `rank`. If the predecessor's search `is_delayed`, that replaces `BACKUP_DELAY`.
+    /// Makes this rank a backup observer of `rank`. If the predecessor's search `is_delayed`, the timeout makes up for that.
     pub(crate) fn add_suspect(&mut self, rank: u32, is_delayed: bool) {
         if rank != self.rank && self.site_ranks.contains(&rank) {
-            self.due_suspects.insert(rank, if is_delayed { Duration::ZERO } else { BACKUP_DELAY });
+            self.due_suspects.insert(rank, EXTRA_SEARCH_DELAY * u32::from(is_delayed));
         }
     }
 
@@ -333,7 +333,7 @@ impl Monitor {
             actions.probed_ranks.extend(self.start_periodic_probe(now, &is_live));
         }
         for (rank, delay) in std::mem::take(&mut self.due_suspects) {
-            if is_live(rank) && self.search.add_probe(self.get_distance(rank), now, delay) {
+            if is_live(rank) && self.search.add_probe(self.get_distance(rank), now, now + BACKUP_DELAY - delay) {
                 actions.checked_ranks.push(rank);
             }
         }
@@ -392,7 +392,7 @@ impl Monitor {
                 None => distance += 1,
             }
         };
-        let is_new = self.search.add_probe(distance, now, Duration::ZERO);
+        let is_new = self.search.add_probe(distance, now, now);
         (self.probed_successor.replace(rank) != Some(rank) || is_new).then_some(rank)
     }
 

@@ -31,6 +31,8 @@ const MIN_SEARCH_DELAY: Duration = Duration::from_millis(100);
 const MAX_SEARCH_DELAY: Duration = Duration::from_millis(500);
 /// The same while answers are late and the network has a long queue, which further probes would sustain.
 const CONGESTED_SEARCH_DELAY: Duration = Duration::from_secs(4);
+/// The time by which a delayed search names its successor later.
+pub(crate) const EXTRA_SEARCH_DELAY: Duration = MAX_SEARCH_DELAY.saturating_sub(MIN_SEARCH_DELAY);
 const MIN_DELAY_TOKEN_COUNT: usize = 36;
 /// The time by which the timeout of a range follows that of its first rank. A `QuorumCheck` relies on it.
 const RANGE_DELAY: Duration = Duration::from_millis(300);
@@ -115,10 +117,10 @@ impl Search {
         }
     }
 
-    /// Records a probe whose timeout starts `delay` from now, unless one is outstanding. Returns whether it is new.
-    pub(crate) fn add_probe(&mut self, distance: u32, now: Instant, delay: Duration) -> bool {
+    /// Records a probe whose timeout starts at `timeout_start`, unless one is outstanding. Returns whether it is new.
+    pub(crate) fn add_probe(&mut self, distance: u32, now: Instant, timeout_start: Instant) -> bool {
         let (is_new, timeout) =
-            (!self.probes.contains_key(&distance), Timeout::new(now + delay + self.failure_timeout));
+            (!self.probes.contains_key(&distance), Timeout::new(timeout_start + self.failure_timeout));
         self.probes.entry(distance).or_insert(Probe { timeout, send_time: now, start_time: now });
         is_new
     }
@@ -231,7 +233,7 @@ impl Search {
             let has_failure = std::mem::replace(&mut distances.start, start) != start;
             let free_count = if has_failure { MAX_PROBE_COUNT.saturating_sub(self.probes.len()) } else { 0 };
             for distance in distances.clone().filter(|distance| is_live(*distance)).take(free_count.max(1)) {
-                round.started.extend(self.add_probe(distance, now, Duration::ZERO).then_some(distance));
+                round.started.extend(self.add_probe(distance, now, now).then_some(distance));
             }
         }
         self.ranges.retain(|range| !range.distances.is_empty());
@@ -244,7 +246,7 @@ impl Search {
             served_count = index + 1;
             for distance in self.select_probes(index, probe_count, now, &is_live) {
                 round.replaced.extend(self.remove_replaceable_probe(now));
-                self.add_probe(distance, now, Duration::ZERO);
+                self.add_probe(distance, now, now);
                 self.take_tokens(1, now);
                 round.started.push(distance);
             }
