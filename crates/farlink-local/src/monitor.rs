@@ -768,8 +768,8 @@ mod tests {
     #[test]
     fn ranks_that_return_before_the_timeout_are_not_excluded_with_lost_ones() {
         // The silent ranks, those of them that return, and the host of each rank.
-        let cases: [(u32, Range<u32>, fn(u32) -> u32); 5] = [
-            (40, 11..40, |rank| rank),
+        let cases = [
+            (40, 11..40, (|rank| rank) as fn(u32) -> u32),
             (64, 42..64, |rank| rank / 32),
             (96, 50..51, |rank| rank / 32),
             (2560, 1280..1312, |rank| rank / 32),
