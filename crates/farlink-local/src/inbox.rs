@@ -292,10 +292,10 @@ impl Inbox {
         self.matcher.has_receives()
     }
 
-    /// Returns whether a payload has been requested or pushed, and has not arrived or been unpacked.
-    pub(crate) fn has_incomplete_payload(&self) -> bool {
-        let is_expected = |message: &&IncomingMessage| !matches!(message.destination, Destination::Sender);
-        self.messages.values().filter(is_expected).any(|message| !message.is_complete())
+    /// Returns whether a payload has been requested or pushed, and has not arrived or been unpacked, unless it `is_ignored`.
+    pub(crate) fn has_incomplete_payload(&self, is_ignored: impl Fn(MessageKey) -> bool) -> bool {
+        let is_expected = |message: &IncomingMessage| !matches!(message.destination, Destination::Sender);
+        self.messages.iter().any(|(key, message)| is_expected(message) && !message.is_complete() && !is_ignored(*key))
     }
 
     pub(crate) fn inspect_queues(&self, queues: &mut farlink_proto::waits::MessageQueues) {

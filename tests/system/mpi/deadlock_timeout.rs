@@ -35,6 +35,25 @@ fn long_signal_handler_without_a_wrapper_is_no_deadlock() {
     create_fixture().expect_success(SCENARIO_HEAD, &["unwrapped-handler"]);
 }
 
+#[test]
+fn long_copy_callback_is_no_deadlock() {
+    create_fixture().expect_success(SCENARIO_HEAD, &["copy-callback"]);
+}
+
+#[test]
+fn thread_that_waits_for_an_alarm_is_no_deadlock() {
+    create_fixture().expect_success(SCENARIO_HEAD, &["alarm"]);
+}
+
+#[test]
+fn direct_receive_that_completes_during_a_native_call_hides_no_deadlock() {
+    let mut fixture = create_fixture();
+    // The signal ends the ranks, which are blocked in the library.
+    fixture.prologue = format!("{}\nexport FARLINK_NATIVE_CHANNEL=all", crate::failures::ABORT_SIGNAL_PROLOGUE).leak();
+    let output = fixture.run_program(&format!("expect = 'fails'\n{SCENARIO_HEAD}"), &["pending-field"]).output;
+    assert!(output.contains("deadlock: "), "{output}");
+}
+
 #[track_caller]
 fn expect_failure(mode: &str, expected_line: &str, is_deadlock_expected: bool) {
     let scenario_head = format!("expect = 'fails'\n{SCENARIO_HEAD}\n{}", crate::SMALL_BUDGETS);

@@ -24,6 +24,10 @@ test_libraries!(freed_receives_get_their_messages, |mpi| {
     create_fixture([mpi; 2]).expect_success("", &["freed"]);
 });
 
+test_libraries!(wildcard_fails_once_no_other_thread_can_send, [open_mpi, mpich], |mpi| {
+    Fixture::new([mpi; 2], "last_wildcard.c", &[]).expect_success("", &[]);
+});
+
 test_libraries!(wildcard_gets_own_messages_after_all_others_have_finalized, [open_mpi, mpich], |mpi| {
     let fixture = create_fixture([mpi; 2]);
     for variant in ["single", "threads"] {

@@ -179,12 +179,12 @@ fn library_gets_no_buffer_that_an_error_would_return() {
     assert_eq!(outcome.count_lines("from buffer to buffer"), 0, "{}", outcome.output);
 }
 
-/// Returns the outcome, and whether rank 0 has found its buffer unchanged after its receive had returned.
+/// Returns the outcome, and whether rank 0 has found its buffer unchanged after its receive had returned. With `late_kill`,
+/// a script delays the report of the death.
 fn interrupt_transfer(mpi: Mpi, launcher_options: &'static str, fault: &str, handler: &str) -> (Outcome, bool) {
-    // The script delays the report of a death.
-    const SCRIPT: &str = "\"$0\" \"$@\"; status=$?; sleep 1; exit $status";
+    let script = if fault == "late_kill" { "\"$0\" \"$@\"; status=$?; sleep 1; exit $status" } else { "" };
     let mut fixture = create_channel_fixture(mpi, launcher_options, "native_channel.c");
-    fixture.prologue = format!("{ABORT_SIGNAL_PROLOGUE}\n{CHANNEL_PROLOGUE}\n{SCRIPT}").leak();
+    fixture.prologue = format!("{ABORT_SIGNAL_PROLOGUE}\n{CHANNEL_PROLOGUE}\n{script}").leak();
     let outcome = fixture.run_program("expect = 'fails'\nfailure_timeout = '5s'", &["interrupt", fault, handler]);
     assert!(fixture.directory.path().join("interrupted").exists(), "{}", outcome.output);
     (outcome, fixture.directory.path().join("checkpoint-0").exists())
@@ -210,7 +210,7 @@ fn direct_receive_returns_no_error_although_the_handler_has_changed() {
 // This library completes a receive with success if its read of the sender's memory has failed.
 test_libraries!(direct_receive_from_a_dead_sender_gives_no_wrong_data, [mpich_5], |mpi| {
     let options = "-genv MPIR_CVAR_NOLOCAL 1 -genv UCX_TLS self,posix,cma -disable-auto-cleanup";
-    let (outcome, _) = interrupt_transfer(mpi, options, "kill", "late_handler");
+    let (outcome, _) = interrupt_transfer(mpi, options, "late_kill", "late_handler");
     assert_eq!(outcome.count_lines("failed: bytes[index]"), 0, "{}", outcome.output);
 });
 
@@ -224,7 +224,8 @@ fn library_that_delivers_nothing_only_delays_messages_and_finalize() {
     create_dropping_fixture().expect_success("", &["drop", "0", "1"]);
 }
 
-/// On a busy machine, a long packet may meet the fault first. TCP then takes over, and the job succeeds.
+/// On a busy machine, a long packet may meet the fault first. TCP then takes over, and the job succeeds. The simulation's
+/// `lost_direct_payload_fails_both_ranks_but_not_while_one_computes` requires the failure.
 #[test]
 fn direct_transfer_that_the_library_never_completes_fails_the_job() {
     let outcome =

@@ -39,6 +39,8 @@ pub(super) struct PairTransfers {
     /// The native receives that have completed since the last tick. It requests the confirmations that are still missing.
     unconfirmed_sequences: Vec<u64>,
     polling_tick_count: u64,
+    /// The ticks since the front end has last polled, or started a transfer.
+    absent_tick_count: u64,
     /// The answers since a transfer has last completed.
     answer_count: u64,
     /// The ticks until the peer's query is answered, or 0.
@@ -60,7 +62,9 @@ impl Protocol {
     pub(super) fn record_transfer_start(&mut self, transfer: &DirectTransfer, is_receive: bool) {
         let (rank, sequence) = transfer.key;
         let transfer = Transfer { length: transfer.length as u64, has_arrived: false, is_confirmed: false };
-        self.get_native_pair(rank).transfers.pending.insert((sequence, is_receive), transfer);
+        let transfers = &mut self.get_native_pair(rank).transfers;
+        transfers.pending.insert((sequence, is_receive), transfer);
+        transfers.absent_tick_count = 0;
         self.watch_native_pair(rank);
     }
 
@@ -109,6 +113,17 @@ impl Protocol {
         self.peers.keys().any(|rank| self.iter_awaited_lengths(*rank).next().is_some())
     }
 
+    /// Returns a filter for the direct receives that have had the time to complete during native calls. Only a poll shows that.
+    pub(super) fn create_unobserved_filter(&self) -> impl Fn(MessageKey) -> bool {
+        let min_tick_count = (1 + self.count_awaited_bytes() / MIN_RATE) * TICKS_PER_QUERY;
+        move |(rank, sequence)| {
+            self.peers.get(&rank).and_then(|peer| peer.native_pair.as_ref()).is_some_and(|pair| {
+                pair.transfers.absent_tick_count >= min_tick_count
+                    && pair.transfers.pending.contains_key(&(sequence, true))
+            })
+        }
+    }
+
     pub(super) fn run_transfer_tick(&mut self, rank: u32, is_polling: bool) {
         for sequence in std::mem::take(&mut self.get_native_pair(rank).transfers.unconfirmed_sequences) {
             if self.get_native_pair(rank).transfers.pending.contains_key(&(sequence, true)) {
@@ -116,6 +131,7 @@ impl Protocol {
             }
         }
         let timer = &mut self.get_native_pair(rank).transfers;
+        timer.absent_tick_count = if is_polling { 0 } else { timer.absent_tick_count + 1 };
         let is_answer_due = timer.remaining_tick_count == 1 && is_polling;
         timer.remaining_tick_count = timer.remaining_tick_count.saturating_sub(1);
         timer.polling_tick_count += u64::from(is_polling && !timer.pending.is_empty());

@@ -41,7 +41,8 @@ impl PathInspector {
 
 impl Protocol {
     fn poll_idle_state(&mut self) -> bool {
-        if self.membership.get_first_failure().is_some() || self.inbox.has_incomplete_payload() {
+        let has_payload = self.inbox.has_incomplete_payload(self.create_unobserved_filter());
+        if self.membership.get_first_failure().is_some() || has_payload {
             return false;
         }
         // Finalize has confirmed all messages, and the peers may exit.

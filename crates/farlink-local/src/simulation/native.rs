@@ -20,6 +20,8 @@ pub(super) struct NativeScenario {
     pub phases: Vec<Vec<Phase>>,
     /// The longest time of a native message.
     pub max_delay: u64,
+    /// Whether no direct transfer completes.
+    pub loses_payloads: bool,
 }
 
 impl NativeScenario {
@@ -32,7 +34,7 @@ impl NativeScenario {
             let others = Vec::from_iter((0..random.random_range(0..6)).map(|_| *activities.choose(random).unwrap()));
             others.into_iter().chain([None]).map(|activity| (random.random_range(1..=max_duration), activity)).collect()
         };
-        Self { phases: (0..rank_count).map(&mut create_phases).collect(), max_delay }
+        Self { phases: (0..rank_count).map(&mut create_phases).collect(), max_delay, loses_payloads: false }
     }
 
     /// Returns the end of the phase of `rank` at `now`, and its activity.
@@ -63,6 +65,7 @@ pub(super) struct NativeLibrary {
     peers: BTreeSet<(usize, usize)>,
     random: ChaCha8Rng,
     max_delay: u64,
+    loses_payloads: bool,
 }
 
 impl NativeLibrary {
@@ -74,6 +77,7 @@ impl NativeLibrary {
             peers: BTreeSet::new(),
             random: ChaCha8Rng::seed_from_u64(seed),
             max_delay: scenario.max_delay,
+            loses_payloads: scenario.loses_payloads,
         }
     }
 
@@ -127,6 +131,7 @@ impl NativeLibrary {
                     let previous = self.receives.insert((rank, transfer.key.0 as usize, transfer.tag), transfer);
                     assert!(previous.is_none(), "tag {} has two receives", transfer.tag);
                 }
+                NativeOperation::Send(_) if self.loses_payloads => {}
                 NativeOperation::Send(transfer) => {
                     let destination = transfer.key.0 as usize;
                     let receive = self.receives[&(destination, rank, transfer.tag)];

@@ -40,19 +40,23 @@ fn cut_between_two_hosts_fails_their_pairs_although_the_channel_works() {
     check_family(Family::PairCut);
 }
 
-/// Runs `messages` after an exchange that grants credit. Each rank polls until 200 ms, and then has its `phases`.
-fn run_pair(phases: [&[Phase]; 2], messages: &[Message]) -> [Program; 2] {
+/// Has `messages` after an exchange that grants credit. Each rank polls until 200 ms, and then has its `phases`.
+fn create_pair_scenario(phases: [&[Phase]; 2], messages: &[Message], loses_payloads: bool) -> Scenario {
     let greeting = create_message(9, 8, 0, 0);
     let greetings = [Message { source: 1, destination: 0, ..greeting.clone() }, greeting];
     let phases = phases.map(|phases| [&[(200, None)], phases].concat()).into();
-    let scenario = Scenario {
+    Scenario {
         failure_timeout: 3000,
         hosts: vec![0, 1],
         messages: [&greetings, messages].concat(),
         finalize_times: vec![5000; 2],
-        native: Some(NativeScenario { phases, max_delay: 1 }),
+        native: Some(NativeScenario { phases, max_delay: 1, loses_payloads }),
         ..Scenario::default()
-    };
+    }
+}
+
+fn run_pair(phases: [&[Phase]; 2], messages: &[Message]) -> [Program; 2] {
+    let scenario = create_pair_scenario(phases, messages, false);
     let programs = run_scenario(&scenario);
     assert_eq!(check_results(&scenario, &programs), Ok(()));
     let mut programs = programs.into_iter().map(|(program, _)| program);
@@ -107,4 +111,26 @@ fn short_sends_beyond_the_credit_do_not_wait_for_a_receiver_that_computes() {
     let messages = vec![create_message(0, 1000, 300, 4000); 100];
     let [sender, _] = run_pair([&[POLLING], &[(3000, Some(Activity::Computing)), POLLING]], &messages);
     assert!(find_completion_time(&sender) <= 400, "{} ms", find_completion_time(&sender));
+}
+
+#[test]
+fn lost_direct_payload_fails_both_ranks_but_not_while_one_computes() {
+    for computing_duration in [0, 20_000] {
+        let phases = [(200, None), (computing_duration, Some(Activity::Computing)), POLLING];
+        let scenario = create_pair_scenario([&[POLLING], &phases], &[create_message(0, 40_000, 300, 100)], true);
+        for (program, _) in run_scenario(&scenario) {
+            let outcomes = program.operations.iter().map(|operation| operation.outcome.as_ref().unwrap());
+            let error_times = Vec::from_iter(outcomes.filter(|outcome| outcome.1.is_err()).map(|outcome| outcome.0));
+            let expected_times = computing_duration + 6000..computing_duration + 16_000;
+            assert!(matches!(error_times[..], [time] if expected_times.contains(&time)), "{error_times:?}");
+        }
+    }
+}
+
+/// TCP works, so the message should only be delayed.
+#[test]
+fn known_issue_lost_direct_payload_is_not_repeated_on_tcp() {
+    let scenario = create_pair_scenario([&[POLLING]; 2], &[create_message(0, 40_000, 300, 100)], true);
+    let (receiver, _) = &run_scenario(&scenario)[1];
+    assert!(receiver.operations.iter().any(|operation| matches!(operation.outcome, Some((_, Err(_))))));
 }

@@ -7,6 +7,7 @@
 use std::cell::Cell;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicUsize};
+use std::time::Duration;
 
 use farlink_proto::Time;
 use farlink_runtime::calls::{CallArguments, CommunicatorId, Function, Peer, Tag, ThreadRecord, WaitTarget};
@@ -17,7 +18,7 @@ use super::transfer_time;
 use crate::abi::{Comm, Op, Slot, get_abi};
 use crate::objects::communicator::inspect_communicator;
 use crate::objects::operator::kernel::is_predefined;
-use crate::state::session::find_session;
+use crate::state::session::{find_session, get_session};
 use farlink_runtime::deferral::defer_signals;
 
 /// A window's handle has the representation of a communicator's, and another value.
@@ -30,6 +31,8 @@ const IS_COLLECTIVE_BIT: u32 = 2;
 const MAY_WORK_BIT: u32 = 4;
 
 pub(super) const FINALIZE_NAME: &str = "MPI_Finalize";
+/// A thread that waits for a lock is parked too, but not for this long.
+pub const MIN_PARKED_TIME: Duration = Duration::from_secs(1);
 
 /// Whether any call may run a function of the program, access a file, or wait for a process outside the job.
 static HAS_OTHER_WORK: AtomicBool = AtomicBool::new(false);
@@ -67,6 +70,14 @@ pub fn suspend_call<T>(handler: impl FnOnce() -> T) -> T {
     match find_session() {
         Some(session) => session.endpoint.get_call_tracker().suspend_call(handler),
         None => handler(),
+    }
+}
+
+/// Returns whether another thread may still send to this rank, while the calling one is in a blocking call.
+pub fn may_other_thread_send() -> bool {
+    get_session().has_concurrent_calls && {
+        let activity = get_session().endpoint.get_call_tracker().sample_activity();
+        activity.waits.len() != 1 || activity.unchanged_time.is_none_or(|time| time < MIN_PARKED_TIME)
     }
 }
 

@@ -67,6 +67,16 @@ fn is_parked(thread_id: u32) -> Option<bool> {
     Some(is_wait && timeout == "0x0" && (operation & libc::FUTEX_PRIVATE_FLAG != 0 || is_join()))
 }
 
+/// Returns whether `alarm` or `setitimer` will raise `SIGALRM`, whose handler may wake a thread.
+#[allow(unsafe_code)]
+fn has_alarm_timer() -> bool {
+    let time = libc::timeval { tv_sec: 0, tv_usec: 0 };
+    let mut timer = libc::itimerval { it_interval: time, it_value: time };
+    // SAFETY: `timer` is valid for the write.
+    unsafe { libc::syscall(libc::SYS_getitimer, libc::ITIMER_REAL, &raw mut timer) };
+    timer.it_value.tv_sec != 0 || timer.it_value.tv_usec != 0
+}
+
 /// Returns how often each selected thread has gone to sleep, unless one is awake.
 fn read_sleep_counts(is_excluded: &impl Fn(u32) -> bool) -> Option<BTreeMap<u32, u64>> {
     let read_count = |id: u32| {
@@ -88,7 +98,8 @@ pub(super) fn count_sleeps_of_parked_threads(is_excluded: impl Fn(u32) -> bool) 
     // During a scan, a thread may wake one that has been read, and then sleep or exit. That changes the counts. A thread
     // shows as sleeping shortly before its count rises, and `is_parked` waits for that.
     let is_unchanged = || read_sleep_counts(&is_excluded).as_ref() == Some(&sleep_counts);
-    let are_all_parked = || sleep_counts.keys().all(|&thread_id| is_parked(thread_id) == Some(true));
+    let may_get_signal = !sleep_counts.is_empty() && has_alarm_timer();
+    let are_all_parked = || !may_get_signal && sleep_counts.keys().all(|&thread_id| is_parked(thread_id) == Some(true));
     (is_unchanged() && are_all_parked() && is_unchanged()).then_some(sleep_counts)
 }
 

@@ -1,4 +1,6 @@
 /* All ranks stay in MPI calls for longer than a deadlock_timeout of 10 s. The argument selects the calls of ranks 0 and 1. */
+#include <pthread.h>
+#include <semaphore.h>
 #include <signal.h>
 
 #include "check.h"
@@ -25,6 +27,21 @@ static void report_wait(int signal_number) {
     _exit(write(STDOUT_FILENO, line, sizeof line - 1) < 0 ? 1 : signal_number);
 }
 
+static int copy_slowly(MPI_Comm comm, int key, void *state, void *input, void *output, int *is_copied) {
+    if (rank == 0) sleep(WAIT_SECONDS);
+    return *is_copied = 0;
+}
+
+static sem_t semaphore;
+
+static void post_semaphore(int signal_number) { sem_post(&semaphore); }
+
+static void *send_after_alarm(void *argument) {
+    while (sem_wait(&semaphore)) {}
+    MPI_Send(NULL, 0, MPI_INT, 0, 0, MPI_COMM_WORLD);
+    return NULL;
+}
+
 int main(int argument_count, char **arguments) {
     MPI_Comm site;
     MPI_Datatype block;
@@ -32,12 +49,30 @@ int main(int argument_count, char **arguments) {
     char *values = calloc(BLOCK_COUNT, BLOCK_LENGTH);
     /* Open MPI then writes its messages on sockets. */
     setenv("OMPI_MCA_pml", "ob1", 1), setenv("OMPI_MCA_btl", "self,tcp", 1), setenv("OMPI_MCA_btl_tcp_if_include", "lo", 1);
-    start_test(MPI_THREAD_SINGLE);
+    start_test(IS_MODE("alarm") ? MPI_THREAD_MULTIPLE : MPI_THREAD_SINGLE);
     MPI_Comm_split(MPI_COMM_WORLD, rank / 2, 0, &site);
     MPI_Type_contiguous(BLOCK_LENGTH, MPI_CHAR, &block), MPI_Type_commit(&block);
     MPI_Barrier(MPI_COMM_WORLD);
     signal(SIGALRM, report_wait);
-    if (rank == 0 && IS_MODE("poll")) {
+    if (IS_MODE("copy-callback")) {
+        int key;
+        MPI_Comm duplicate;
+        MPI_Comm_create_keyval(copy_slowly, MPI_COMM_NULL_DELETE_FN, &key, NULL), MPI_Comm_set_attr(MPI_COMM_WORLD, key, NULL);
+        MPI_Comm_dup(MPI_COMM_WORLD, &duplicate);
+    } else if (rank == 0 && IS_MODE("alarm")) {
+        pthread_t thread;
+        sem_init(&semaphore, 0, 0), pthread_create(&thread, NULL, send_after_alarm, NULL);
+        signal(SIGALRM, post_semaphore), alarm(WAIT_SECONDS);
+        MPI_Recv(NULL, 0, MPI_INT, 0, 0, MPI_COMM_WORLD, MPI_STATUS_IGNORE);
+        pthread_join(thread, NULL);
+    } else if (rank < 2 && IS_MODE("pending-field")) {
+        /* The first messages connect the pair. The last one starts when its receiver has left Farlink's calls. */
+        for (int index = 0; index < 100; index++)
+            MPI_Sendrecv_replace(values, 1, MPI_INT, 1 - rank, 0, 1 - rank, 0, MPI_COMM_WORLD, MPI_STATUS_IGNORE);
+        if (rank == 0) MPI_Probe(1, 0, MPI_COMM_WORLD, MPI_STATUS_IGNORE), MPI_Irecv(values, 1, block, 1, 0, MPI_COMM_WORLD, requests);
+        else MPI_Ssend(values, 1, block, 0, 0, MPI_COMM_WORLD);
+        MPI_Recv(NULL, 0, MPI_INT, 1 - rank, 0, site, MPI_STATUS_IGNORE);
+    } else if (rank == 0 && IS_MODE("poll")) {
         MPI_Irecv(NULL, 0, MPI_INT, 2, 0, MPI_COMM_WORLD, requests);
         alarm(WAIT_SECONDS);
         for (int flag = 0; !flag; usleep(1000)) MPI_Test(requests, &flag, MPI_STATUS_IGNORE);

@@ -9,6 +9,7 @@ use super::creation_tag::CreationTag;
 use crate::abi::error::{Error, Result};
 use crate::abi::native::{self, Variable};
 use crate::abi::{Comm, ErrorClass, GroupHandle, Info, Request, Slot, get_abi};
+use crate::failure::call_activity::suspend_call;
 use crate::failure::native_creation::run_creation;
 use crate::handlers::call::Call;
 use crate::objects::communicator::{self, AnyCommunicator, Communicator, Spanning, combine_groups};
@@ -89,7 +90,8 @@ fn forward_creation(call: &Call, parent: &Communicator, output: Slot<Comm>) -> R
         if get_abi().is_open_mpi {
             progress::wait_until(true, || (Arc::strong_count(&parent.duplication_token) == 1).then_some(()));
         }
-        call.forward_natively()
+        // Every member has entered, and the program's copy callbacks may take any time.
+        suspend_call(|| call.forward_natively())
     })?;
     output.read()
 }

@@ -3,6 +3,7 @@
 use std::cell::Cell;
 use std::sync::Arc;
 use std::task::Poll;
+use std::time::Instant;
 
 use farlink_proto::{Envelope, Pattern};
 use farlink_runtime::{ClaimedMessage, ProbeResult, SourceWatch};
@@ -10,6 +11,7 @@ use farlink_runtime::{ClaimedMessage, ProbeResult, SourceWatch};
 use crate::abi::error::Result;
 use crate::abi::native::{self, Variable};
 use crate::abi::{Address, Count, Datatype, Message, Request, Slot, Status, Statuses, get_abi};
+use crate::failure::call_activity::{MIN_PARKED_TIME, may_other_thread_send};
 use crate::handlers::call::Call;
 use crate::objects::communicator::{AnyCommunicator, Spanning};
 use crate::state::handle_table::HandleTable;
@@ -108,15 +110,17 @@ fn run_probe(
         return call.forward_natively();
     };
     let probe = Probe { communicator, pattern: create_pattern(communicator, rank, tag), is_claiming: output.is_some() };
-    // Another thread may yet send to this rank.
-    let (needs_watch, mut watch) = (flag.is_none() && rank.is_none() && !get_session().has_concurrent_calls, None);
+    let (needs_watch, mut watch) = (flag.is_none() && rank.is_none(), None);
+    // With concurrent calls no stall is reported sooner, so a short wait saves the watch.
+    let start_time = (needs_watch && get_session().has_concurrent_calls).then(Instant::now);
+    let is_watch_due = || needs_watch && start_time.is_none_or(|time| time.elapsed() >= MIN_PARKED_TIME);
     let is_pending = Cell::new(false);
     let mut poll = || {
-        let stall = watch.as_ref().and_then(SourceWatch::find_stall);
+        let stall = watch.as_ref().and_then(SourceWatch::find_stall).filter(|_| !may_other_thread_send());
         let result = convert_result(probe.find_message(), flag.is_none());
         is_pending.set(result.is_pending());
         let Poll::Ready(found) = result else { return None };
-        if found.is_none() && needs_watch && watch.is_none() {
+        if found.is_none() && watch.is_none() && is_watch_due() {
             watch = Some(SourceWatch::start_watch(&get_session().endpoint, communicator.member_set.clone()));
         }
         found.or_else(|| Some(Err(stall?.into())))

@@ -16,6 +16,7 @@ use super::{BUFFERED, SYNCHRONOUS, create_pattern};
 use crate::abi::error::{Error, Result};
 use crate::abi::{ErrorClass, Status};
 use crate::failure::abort::abort_with_error;
+use crate::failure::call_activity::may_other_thread_send;
 use crate::failure::error_handler::can_return_error;
 use crate::objects::communicator::Spanning;
 use crate::objects::copy_budget::CopyBudget;
@@ -244,9 +245,8 @@ impl Operation for Receive {
     }
 
     fn find_stall(&self) -> Option<Error> {
-        // Another thread may yet send to this rank.
         let find_wildcard_stall = || get_session().endpoint.find_stall(&self.request).map(Error::from);
-        self.stall.clone().or_else(|| (!get_session().has_concurrent_calls).then(find_wildcard_stall)?)
+        self.stall.clone().or_else(|| find_wildcard_stall().filter(|_| !may_other_thread_send()))
     }
 
     fn set_waker(&self, waker: Waker) {
