@@ -19,5 +19,6 @@ If the program changes the handler while such a transfer is pending, and the pee
 **Cost.** With `MPI_ERRORS_RETURN`, which mpi4py sets, 1 MiB takes 176 to 262 µs instead of 80 to 90, and 64 KiB 15 to 23 µs instead of 9 to 11. Those are three runs on a busy machine, with
 Open MPI's shared memory as the interconnect.
 
-**Tests.** In `native_channel`: `sender_that_resumes_after_its_exclusion_cannot_write_a_returned_buffer`, `direct_receive_returns_no_error_although_the_handler_has_changed` and
+**Tests.** In `native_channel`: `sender_that_resumes_after_its_exclusion_cannot_write_a_returned_buffer`, `late_error_handler_returns_no_buffer_that_the_library_still_writes` and
 `library_gets_no_buffer_that_an_error_would_return`. `messages_complete_on_a_network` requires direct bytes from every rank.
+The second at first forbade any error, and failed in 1 of 10 loaded runs: there, fragments can replace the direct transfer, and an error is then right. It now checks the buffer.

@@ -196,14 +196,14 @@ fn sender_that_resumes_after_its_exclusion_cannot_write_a_returned_buffer() {
     assert!(is_buffer_unchanged, "{}", outcome.output);
 }
 
-/// On a busy machine TCP may take the message, and the receive then succeeds.
+/// A direct receive ends the job. On a busy machine fragments may replace it, and it then returns its message or an error.
 #[test]
-fn direct_receive_returns_no_error_although_the_handler_has_changed() {
+fn late_error_handler_returns_no_buffer_that_the_library_still_writes() {
     for (mpi, launcher_options, fault) in
         [(Mpi::OpenMpi, TCP_OPTIONS, "pause"), (Mpi::Mpich, "-genv UCX_TLS self,posix -disable-auto-cleanup", "kill")]
     {
         let (outcome, _) = interrupt_transfer(mpi, launcher_options, fault, "late_handler");
-        assert_eq!(outcome.count_lines("the receive has returned an error"), 0, "{}", outcome.output);
+        assert_eq!(outcome.count_lines("failed: bytes[index]"), 0, "{}", outcome.output);
     }
 }
 
