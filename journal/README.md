@@ -188,6 +188,12 @@ Bugs:
 - [Under MPICH 5 and MVAPICH, a site of several hosts leaked its payload and never left `MPI_Finalize`](bug-native-channel-wildcard-receives.md)
 - [Under libfabric, a receive lasted as long as its sender computed](bug-first-native-send-blocks.md)
 - [The native library could write a buffer whose receive had returned an error](bug-direct-transfer-after-failure.md)
+- [`MPI_Recv` succeeded with a half-written buffer when its sender died](bug-direct-receive-from-a-dead-sender.md)
+- [Under MPICH 5 with libfabric, a burst of packets blocked the program's native barrier](bug-packets-block-native-messages.md)
+- [A fault that stopped only the native library hung the job](bug-native-library-stalls.md)
+- [A pending direct receive hid a deadlock](bug-direct-receive-hides-a-deadlock.md)
+- [`deadlock_timeout` failed two correct programs](bug-false-deadlock-in-callbacks-and-alarms.md)
+- [Under `MPI_THREAD_MULTIPLE`, a wildcard waited forever after all other ranks had finalized](bug-threaded-wildcard-after-finalize.md)
 - [The failure of one of two networks between nodes ended the job](bug-second-network-not-dialed.md)
 - [Messages over shared memory do not end a rank's silence](bug-shared-memory-input-ends-no-silence.md)
 - [A slow or lossy LAN gave a false verdict while payload flowed](bug-slow-lan-unreachable.md)
