@@ -50,10 +50,21 @@ found a leak in the new one: each backup observer's first round was free, which 
 **Exits.** With the first version, the reported exits of all 64 ranks of a host took 7.5 s to become known: each dial waited for 1 s of refusals, and the next had no token. Returning tokens gave 5 to 7 s.
 Now the failure of a range's first rank fills the window without tokens, and only the first exit on a host waits. That takes 1.8 s.
 
+**On six cores of a busy machine,** one run each, with the relays on the same cores at a higher priority:
+
+| Case | Before the fault | After a cut of ten of 30 hosts for 3 s |
+| --- | --- | --- |
+| 480 ranks | 2,270 sockets, 1.3 cores | 2,244 sockets and 1.7 cores in the first 4 s |
+| 1,200 ranks | 5,400 sockets, 3.7 cores | 5,314 sockets and 3.9 cores in the first 6 s |
+
+Three further runs, at load averages of up to 1,000, printed nothing within their time limits. One had joined 1,200 ranks and stopped at the cut. Their cause was not traced; the script's `ip` commands wait for a lock of the whole kernel.
+
 ## What it costs
 
 - The observers are told outside the budget, because they must start their timeouts in time. A rank whose answers all take 0.6 s therefore sends 3.5 times its usual probes; at 1 s it is 3.6 times, at 3 s 2.1 times, and up to 0.5 s nothing more.
 - After late answers, and in a run's first 18 s, the observers learn of a silence after 0.5 s instead of 0.1 s. They date their timeouts as if they had not, because an observer without a quorum had only 45 ms left of its 3 s.
+- An answer ends a range for the ranks behind it that have no probe. If one of those stays silent, its predecessor times it anew. An independent, model-run test measured 19 s at a timeout of 10 s,
+  as with the released detector: `known_issue_return_of_its_neighbors_restarts_the_timeout_of_a_silent_rank`.
 - Dials that have no answer are repeated every 0.3 s instead of 0.1 s, if a rank has more than four.
 
 **Tests.** `site_recovers_from_a_cut_of_a_third_of_its_hosts`, `site_recovers_from_late_answers_of_all_ranks`, `bounded_probes_find_the_end_of_any_loss`, `live_host_or_rank_among_lost_ones_is_not_excluded`,

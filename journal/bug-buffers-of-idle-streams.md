@@ -6,7 +6,7 @@
 
 **Cause.** Each stream kept its input buffer of 256 KiB and eight spare output blocks for good, and no budget counted them.
 
-**Fix.** The streams of a process share two pools of at most 8 MiB. A stream returns its input buffer whenever it has read everything, and an idle one shrinks the block that holds its last unacknowledged bytes.
+**Fix.** The streams of a process share two pools of at most 8 MiB. A stream returns its input buffer whenever it has read everything, and an idle one shrinks the block that holds its last unacknowledged bytes. The same job's heap then grew to 25 MiB.
 
 **Cost.** Two uncontended locks for each read that drains a socket, and for each block.
 

@@ -9,6 +9,8 @@
 **Fix.** A socket has keepalives only while a receive, a probe, an incomplete send or a timeout waits for its peer. An idle stream needs no system call. Its silence is no evidence, so an outage is dated no earlier than
 the stream's first check after it was idle. Closing idle sockets was rejected: a program that exchanges with all ranks in each step would repeat all handshakes.
 
+The same job then sent 2,451 segments a second, against 2,449 without the call. Its 125,000 sockets stay open.
+
 An independent, model-run test of that fix found that one probe without a match, or a cancelled receive, kept a peer awaited until its next message: 1,736 segments a second for 24 ranks instead of 642.
 A peer now counts as awaited for 2 s. Each round renews that for the posted receives, and a blocking probe does when the ring's records wake it.
 
