@@ -123,7 +123,10 @@ impl Launcher {
 
     /// It leaves most of a short allocation to the attempt.
     fn compute_listing_timeout(&self, now: Time) -> Duration {
-        let limit = self.settings.deadline.map_or(Duration::MAX, |deadline| (deadline - now) / 4);
+        let limit = self
+            .settings
+            .deadline
+            .map_or(Duration::MAX, |deadline| (deadline - now).saturating_sub(self.settings.deadline_margin) / 4);
         self.history.observations.evidence.duration.min(limit).max(MIN_LISTING_TIMEOUT)
     }
 
