@@ -62,7 +62,8 @@ The former release restarted beside two such checkpoints, and so removed them af
 A site's only checkpoint that no listing has ever shown is still given up, since a kill during it gives the same observations.
 
 The two seeded tests with unequal intervals, several files, hidden statuses and wrong listings check each start and discard against the contents of the disks. In 1,500 seeds each, none mixed or lost a
-checkpoint, and one stopped needlessly: a late writer's checkpoint, which a late listing had hidden, followed that of a signal.
+checkpoint, and one stopped needlessly: a late writer's checkpoint, which a late listing had hidden, followed that of a signal. Trust after the end of its lock
+therefore begins with the second listing.
 
 ## What listings of numbers cannot decide
 

@@ -32,7 +32,9 @@ pub(super) struct AttemptState {
     pub next_listing_time: Option<Time>,
     /// Whether an earlier attempt held a lock at this site when this one began.
     was_locked: bool,
-    /// The newest checkpoint of the first listing that has followed the end of those locks, and has preceded any signal.
+    /// Whether a listing has followed the end of those locks.
+    pub is_unlocked: bool,
+    /// The newest checkpoint of the second listing that has followed the end of those locks, and has preceded any signal.
     pub unlocked_checkpoint: Option<u64>,
     pub pace: PaceMonitor,
     /// The checkpoint that is unusable because it was listed too soon.
@@ -77,6 +79,7 @@ impl AttemptState {
             start_time: now,
             next_listing_time: Some(now + MIN_LISTING_INTERVAL),
             was_locked: is_locked,
+            is_unlocked: false,
             unlocked_checkpoint: (!is_locked).then_some(attempt.checkpoint),
             pace: PaceMonitor::default(),
             possible_leftover: None,

@@ -93,7 +93,8 @@ impl Launcher {
                 let interval = (now - state.start_time) / AGE_DIVISOR;
                 state.next_listing_time = Some(now + interval.clamp(MIN_LISTING_INTERVAL, MAX_LISTING_INTERVAL));
                 let Ok(listing) = listing else { return };
-                if !is_locked && !state.is_ending() {
+                // The first listing after the end of the locks may not show a late writer's checkpoint yet.
+                if !is_locked && std::mem::replace(&mut state.is_unlocked, true) && !state.is_ending() {
                     state.unlocked_checkpoint = state.unlocked_checkpoint.or(listing.last().copied());
                 }
                 if self.status.is_running {
