@@ -9,7 +9,8 @@
 refusal, and the notice of another secret had no run name.
 
 **Fix.** `relay/run/refusals.rs` records every refused hello of a submission. If the submission gets no slot, the record goes to each idle slot of its name, since its rank counts may differ.
-The notice of another secret has the run name. A client of another release, whose hello cannot be decoded, makes every slot `DEGRADED`.
+The notice of another secret has the run name. A client of another release, whose hello cannot be decoded, makes every slot `DEGRADED`, for 10 minutes or until a rank of any run is admitted.
+At first that lasted for good where all runs have names, which a second independent, model-run test found (`refusal_of_another_release_ends_with_a_named_rank_or_after_ten_minutes`).
 
 - A record is no use of the slot. Admitting the exit report like any other would have been shorter, but a slot in use is exempt from the limits, so the next rank would have passed them.
 - A rank that meets a limit retries for some seconds. Its record therefore only informs operators, and fails no other site.

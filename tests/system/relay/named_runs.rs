@@ -275,3 +275,19 @@ fn alerts_on_a_silent_rank_and_a_failed_start_have_the_run_name() {
         assert_alerts(&relays, alert, &[json!(format!("{{alertname=\"{alert}\",run=\"{run}\"}}"))]);
     }
 }
+
+/// The slot of the chain has been in use since its last run.
+#[test]
+fn submission_with_other_rank_counts_does_not_join_beside_the_next_submission_of_a_chain() {
+    let mut deployment = Deployment::new([1, 1], [1, 1]);
+    let _relays = deployment.start_relays();
+    finalize_ranks(with_run(&mut deployment, "member", [1, 1], join_ranks));
+    let ocean = with_run(&mut deployment, "member", [1, 1], |deployment| Rank::start(deployment, 0));
+    with_run(&mut deployment, "member", [1, 1], |deployment| {
+        wait_until(|| deployment.get_status(0).join_wait_time > Some(Duration::from_secs(2)))
+    });
+    let duplicate =
+        with_run(&mut deployment, "member", [2, 1], |deployment| [0, 1, 2].map(|rank| Rank::start(deployment, rank)));
+    assert_contains(&duplicate[0].wait_for_join_error(), "ranks of site ocean (1 at that relay, 2 here)");
+    drop(ocean);
+}

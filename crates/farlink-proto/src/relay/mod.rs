@@ -109,6 +109,8 @@ pub struct RelayEngine {
     annotations: Vec<String>,
     /// The last launch with another secret whose run name has no slot.
     unknown_run_refusal: Option<(Time, String)>,
+    /// The last LAN client with another protocol version, unless a rank of any run has been admitted since.
+    other_release_refusal: Option<(Time, String)>,
 }
 
 impl RelayEngine {
@@ -135,6 +137,7 @@ impl RelayEngine {
             end_time: None,
             annotations: Vec::new(),
             unknown_run_refusal: None,
+            other_release_refusal: None,
             context,
         }
     }
@@ -231,7 +234,7 @@ impl RelayEngine {
                 self.slot.attachments.admit_rank(now, &mut self.context, &self.slot.membership.runs, identity)?;
                 self.slot.attachments.attach_rank(now, &mut self.context, identity, id, lane);
                 self.record_attached_launch(now, identity, launch);
-                self.slot.last_mismatch = None;
+                (self.slot.last_mismatch, self.other_release_refusal) = (None, None);
                 Role::Rank { key: self.slot.key, rank: identity.rank, lane }
             }
             Client::Relay { relay, identity, lane, stream_id } => {
@@ -560,7 +563,7 @@ impl RelayEngine {
 
     fn refresh_slot(&mut self, now: Time) -> Refresh {
         // The ranks dial again, and get the refusal.
-        if self.slot.has_attached_ranks() && self.find_name_conflict(now).is_some() {
+        if self.slot.has_attached_ranks() && !self.slot.has_recent_run(now) && self.find_name_conflict(now).is_some() {
             self.slot.attachments.close_all_connections(&mut self.context);
         }
         self.check_waits(now);

@@ -83,7 +83,7 @@ impl RelayEngine {
     /// Records the `refusal` of a LAN client with another protocol version, whose run name cannot be decoded.
     pub(crate) fn record_other_release(&mut self, now: Time, refusal: &Refusal) {
         let description = format!("a rank or a command of its site, because {refusal}");
-        self.for_each_slot(|engine| engine.slot.last_mismatch = Some((now, description.clone())));
+        self.other_release_refusal = Some((now, description));
     }
 
     /// Records a launch of `run_name` at `address` that could not authenticate. Anyone can claim that, so it fails no
@@ -104,10 +104,10 @@ impl RelayEngine {
 
     /// Returns [`RelayStatus::last_mismatch`](crate::RelayStatus::last_mismatch) of the selected slot.
     pub(crate) fn describe_last_refusal(&self, now: Time) -> Option<(String, Duration)> {
-        // Where all runs have names, no rank is admitted to the slot without one, so this refusal must expire.
-        let is_current =
-            |(time, _): &&(Time, String)| self.slot.key == RunKey::UNNAMED && now - *time < RETENTION_DURATION;
-        let refusal = self.slot.last_mismatch.as_ref().or(self.unknown_run_refusal.as_ref().filter(is_current));
+        // These belong to no slot. Where all runs have names, no rank is admitted to the one without, so they must expire.
+        let unknown_run = self.unknown_run_refusal.iter().filter(|_| self.slot.key == RunKey::UNNAMED);
+        let mut others = self.other_release_refusal.iter().chain(unknown_run);
+        let refusal = self.slot.last_mismatch.as_ref().or(others.find(|(time, _)| now - *time < RETENTION_DURATION));
         refusal.map(|(time, description)| (description.clone(), now - *time))
     }
 

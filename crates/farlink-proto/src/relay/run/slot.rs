@@ -115,6 +115,16 @@ impl RunSlot {
         self.has_open_run(now) || (self.is_in_use(now) && !has_just_ended)
     }
 
+    /// Returns whether the ranks of a run may still be connected, although it has ended.
+    pub fn has_recent_run(&self, now: Time) -> bool {
+        self.membership.runs.find_active_time().is_some_and(|time| now - time < EXIT_DURATION)
+    }
+
+    /// Returns whether ranks of any site wait to join.
+    pub fn has_waiting_ranks(&self, now: Time) -> bool {
+        self.is_in_use(now) && self.membership.startup.get_wait_duration(now).is_some()
+    }
+
     /// Returns whether the latest run has ended only by its silence, so that its ranks may still return.
     pub fn has_expired_run(&self, now: Time) -> bool {
         let latest = self.membership.runs.iter_runs().map(|(_, run)| run).max_by_key(|run| run.active_time);
@@ -124,7 +134,7 @@ impl RunSlot {
     /// Returns why the processes that wait in this slot, from `first_rank` on, must fail or keep waiting. `other` has the same
     /// name and other rank counts. A use that only outlasts its run is no conflict.
     pub fn find_conflict(&self, now: Time, other: &Self, first_rank: u32) -> Option<Refusal> {
-        if self.membership.runs.find_active_time() >= Some(self.use_start_time) {
+        if self.has_open_run(now) {
             return None;
         }
         let mismatch = || Refusal::JobMismatch { settings: other.job.list_shared_settings() };
@@ -138,7 +148,8 @@ impl RunSlot {
         if other.membership.runs.iter_runs().any(|(_, run)| is_ending(run)) {
             return Some(Refusal::RunEnding { rank: first_rank });
         }
-        let start_time = self.use_start_time.max(other.use_start_time).max(other_run_time);
+        let run_time = self.membership.runs.find_active_time().unwrap_or_default().max(other_run_time);
+        let start_time = self.use_start_time.max(other.use_start_time).max(run_time);
         let overlap = self.use_time.min(other.use_time).unwrap_or_default() - start_time;
         (other.is_in_use(now) && overlap > USE_TIMEOUT && now - start_time > USE_TIMEOUT + CONFLICT_MARGIN)
             .then(mismatch)

@@ -190,6 +190,12 @@ impl RelayEngine {
     /// Refuses a `client` of the selected slot while a run with the same name and other rank counts has the name.
     pub(crate) fn check_run_name(&self, now: Time, client: &Client) -> Result<(), Refusal> {
         let refusal = match (client, SlotAccess::classify_client(client)) {
+            // A conflict of two waiting submissions takes seconds to be certain, in which both could join.
+            (Client::Rank { .. }, SlotAccess::Submission) => self.find_name_conflict(now).or_else(|| {
+                let is_held = !self.slot.has_open_run(now)
+                    && self.iter_slots_with_same_name().any(|other| other.has_waiting_ranks(now));
+                is_held.then_some(Refusal::SubmissionsIncomplete)
+            }),
             (_, SlotAccess::Submission) => self.find_name_conflict(now),
             // Its run was silent for `failure_timeout`, and another has begun since.
             (Client::Rank { identity, .. }, _) if self.slot.has_expired_run(now) => {

@@ -6,6 +6,7 @@ use farlink_config::NamedRun;
 
 use super::slot_table::SlotAccess;
 use crate::relay::context::Context;
+use crate::wire::handshake::{Client, RankIdentity, encode_hello};
 use crate::{Engine, RelayEngine, Time};
 
 /// Runs the timers of both relays at `now`, and passes the reports of each to the other.
@@ -44,4 +45,27 @@ fn notice_of_another_secret_creates_no_slot_and_is_shown_for_ten_minutes() {
     let [early, late] = [599, 601].map(|seconds| engine.get_status(Time(0) + Duration::from_secs(seconds)));
     assert_eq!(early.last_mismatch.unwrap().0, "a launch of run member from 192.0.2.1, which has another secret");
     assert_eq!((late.last_mismatch, late.run_names.len(), late.startup.early_exits.len()), (None, 1, 0));
+}
+
+#[test]
+fn refusal_of_another_release_ends_with_a_named_rank_or_after_ten_minutes() {
+    let mut engine = RelayEngine::new(Time(0), Context::create_example().job, 0, 1);
+    engine.record_other_release(Time(0), &crate::Refusal::VersionMismatch { relay: 2, client: 1 });
+    let is_shown = |engine: &RelayEngine, seconds| {
+        engine.get_status(Time(0) + Duration::from_secs(seconds)).last_mismatch.is_some()
+    };
+    assert!(is_shown(&engine, 599) && !is_shown(&engine, 601));
+
+    let job = engine.context.job.derive_run_job(Some(&"member".parse().unwrap()), &[1, 1]).unwrap();
+    let byte_order = farlink_codec::ByteOrder::NATIVE;
+    let identity = RankIdentity { rank: 0, incarnation: 1, submission: 0, run_id: None, supervisor: None, byte_order };
+    let client = Client::Rank { identity, launch: Default::default(), lane: crate::Lane::Control };
+    let connection = engine.handle_accepted(Time(0), crate::Network::Lan, None);
+    engine.handle_input(
+        Time(0),
+        connection,
+        0,
+        vec![encode_hello(job.compute_digest(), job.get_named_run(), 0, client)],
+    );
+    assert!(!is_shown(&engine, 1));
 }
