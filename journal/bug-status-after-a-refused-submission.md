@@ -19,6 +19,9 @@ At first that lasted for good where all runs have names, which a second independ
 **A submission that reaches no relay** leaves nothing that a relay could show. The first line now names the label, the start and the end of the run that it describes, and says so. The exit
 status stays 0, which scripts use to test idle relays; only a new `--label` gives 1.
 
+**Open,** from that second test, with no fix attempted: `launch` sends no notice of another secret, and its other job file gives only `DEGRADED`, as does an `exec` of another release. A restarted relay has no slot
+for the notice, while the other site's relays still answer with the success. All four exit with 0.
+
 **Cost.** None measured.
 
 **Tests.** `submission_beyond_a_limit_replaces_the_previous_success`, `launch_with_another_secret_or_job_file_replaces_the_previous_success_of_its_name`.

@@ -291,3 +291,35 @@ fn submission_with_other_rank_counts_does_not_join_beside_the_next_submission_of
     assert_contains(&duplicate[0].wait_for_join_error(), "ranks of site ocean (1 at that relay, 2 here)");
     drop(ocean);
 }
+
+/// Correct: only the duplicate fails.
+#[test]
+fn known_issue_duplicate_with_other_rank_counts_ends_the_waiting_submission() {
+    let mut deployment = Deployment::new([1, 1], [1, 1]);
+    let _relays = deployment.start_relays();
+    let first = with_run(&mut deployment, "member", [1, 1], |deployment| {
+        let rank = Rank::start(deployment, 0);
+        wait_until(|| deployment.get_status(0).join_wait_time > Some(Duration::from_secs(6)));
+        rank
+    });
+    let _duplicate = with_run(&mut deployment, "member", [2, 1], |deployment| Rank::start(deployment, 0));
+    assert_contains(&first.wait_for_join_error(), "ranks of site ocean (2 at that relay, 1 here)");
+}
+
+/// Correct: `status` exits with 1, as it does without the restart.
+#[test]
+fn known_issue_launch_with_another_secret_leaves_the_previous_success_after_a_relay_restart() {
+    let mut deployment = Deployment::new([1, 1], [1, 1]);
+    let mut relays = deployment.start_relays();
+    finish_member(&mut deployment);
+    relays[0].stop_with_signal(Signal::KILL);
+    wait_until(|| deployment.get_status(1).run_names.iter().all(|run| run.idle_time > Duration::from_secs(4)));
+    relays[0] = deployment.start_relay(0);
+    let job = Job { secret_file: deployment.directory.path().join("other.secret"), ..deployment.job.clone() };
+    Secret::generate().save(&job.secret_file).unwrap();
+    let mut command = deployment.create_command(&[], &job, &["exec", "--site", "ocean", "--run", "member"]);
+    command.args(["-n", "1", "--", "false"]).env("TMPDIR", deployment.directory.path());
+    expect_output(command, 1);
+    wait_until(|| deployment.get_status(0).last_mismatch.is_some());
+    deployment.wait_for_command_output(&["status", "--run", "member"], "HEALTHY: finished");
+}
