@@ -21,6 +21,8 @@ A relay whose ranks have [reported a corrupt frame](bug-corruption-is-invisible.
 **Cost.** 32 KiB instead of at most 9 kB for each pair of relays and test. On a faulty path, the test closes a stream twice a second for 8 s.
 Behind such a firewall, `check` now fails from 13 Mbps on, although chunks are sealed only from about 130 Mbps for each relay.
 
-**Limit.** The test between a rank and its relay still has 9,216 bytes, so it misses such a firewall within a site. So does a test while the link is slow.
+**Limit.** The test between a rank and its relay still has 9,216 bytes, so it misses such a firewall within a site.
+A second independent, model-run test found two more, which are open and have no test yet. While the link was slowed to 0.5 to 2 Mbps, the frame was not sealed, and `drain` approved a stop that ended the job in 5 of 6 runs;
+keeping the last sealed result might close that. And a rank blames the relay that *delivered* a corrupt frame, so one faulty relay made `drain` refuse a safe stop at the other site, in 3 of 3 runs. The previous release approved it.
 
 **Tests.** `path_that_damages_only_sealed_payloads_is_no_route`, `relay_that_damages_its_output_is_no_route_while_the_job_is_idle`.
