@@ -13,6 +13,8 @@ whenever its receiver polled, so each message waited for TCP to take over again,
 - The channel has a communicator that returns errors. After one, the pair stays on TCP, with a warning.
 - A direct transfer that has started cannot move to TCP, because the library keeps both buffers. It fails the pair once both ranks have polled for `failure_timeout` + 3 s, plus a second for each MiB
   of their pending transfers, without a completion. Each second of that is a query and its answer, so time in which either rank computes does not count.
+- The first version of that timeout ended a healthy job, as an independent, model-run test showed: across six cuts of 4.1 s, the library's retransmission timer had doubled to 26 s.
+  A late answer now restarts the count, and adds twice the age of the stall, up to TCP's 120 s. `direct_transfer_outlasts_the_backoff_of_its_library_after_repeated_cuts` simulates that.
 
 **Limit.** A black hole that begins while a pair uses direct transfers ends the job, where a native run would hang. A rank in a native call answers no query, because that call may be a long file access.
 

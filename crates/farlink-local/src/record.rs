@@ -203,10 +203,11 @@ pub(crate) enum ChannelControl {
     Confirmation {
         sequence: u64,
     },
-    /// The sender has polled for a second, in which no direct transfer of the pair has completed.
+    /// A second has passed in which no direct transfer of the pair has completed.
     TransferQuery,
-    /// Answers a `TransferQuery`, only if the sender is polling too. Its direct transfers with all ranks have `byte_count` bytes.
+    /// The sender's direct transfers with all ranks have `byte_count` bytes.
     TransferAnswer {
+        is_polling: bool,
         byte_count: u64,
     },
 }

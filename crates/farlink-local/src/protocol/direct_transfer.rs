@@ -4,8 +4,8 @@
 //! follows the native send, or else a request after the native receive.
 //!
 //! A transfer that never completes fails its pair. TCP cannot take over, because the library keeps the buffers. The library
-//! may need calls of both ranks, so only the time in which both poll counts: a rank asks its peer after each second of its own
-//! polling, and counts the answers.
+//! may need calls of both ranks, so only the time in which both poll counts: a rank asks its peer each second, and counts
+//! the answers. A late answer shows a cut, after which the count restarts.
 
 use std::time::Duration;
 
@@ -20,8 +20,10 @@ use crate::record::{ChannelControl, Control, Notice};
 const TICKS_PER_QUERY: u64 = 500;
 /// The least rate of all direct transfers of one rank, in bytes per second.
 const MIN_RATE: u64 = 1 << 20;
-/// Added to `failure_timeout`. After a cut, the library's retransmission timer can last about as long as the cut.
+/// Added to `failure_timeout`, for the library's retransmission timer after a cut that delays no answer.
 const TIMEOUT_MARGIN: Duration = Duration::from_secs(3);
+/// The longest retransmission timer of Linux's TCP.
+const MAX_BACKOFF_SECONDS: u64 = 120;
 /// A query is answered at this tick after its arrival. The first tick of a timer observes no polls.
 const ANSWER_TICK_COUNT: u8 = 2;
 
@@ -38,10 +40,14 @@ pub(super) struct PairTransfers {
     pending: FxHashMap<(u64, bool), Transfer>,
     /// The native receives that have completed since the last tick. It requests the confirmations that are still missing.
     unconfirmed_sequences: Vec<u64>,
-    polling_tick_count: u64,
+    /// The ticks since a transfer has last completed, and their number at the last cut.
+    tick_count: u64,
+    cut_tick_count: u64,
+    /// Whether this rank was polling at its query, until that is answered.
+    unanswered_query: Option<bool>,
     /// The ticks since the front end has last polled, or started a transfer.
     absent_tick_count: u64,
-    /// The answers since a transfer has last completed.
+    /// The answers at which both ranks have polled, since a transfer has last completed or a cut.
     answer_count: u64,
     /// The ticks until the peer's query is answered, or 0.
     remaining_tick_count: u8,
@@ -53,7 +59,7 @@ impl PairTransfers {
     }
 
     fn remove_transfer(&mut self, sequence: u64, is_receive: bool) -> Option<Transfer> {
-        (self.polling_tick_count, self.answer_count) = (0, 0);
+        (self.tick_count, self.cut_tick_count, self.answer_count) = (0, 0, 0);
         self.pending.remove(&(sequence, is_receive))
     }
 }
@@ -132,16 +138,20 @@ impl Protocol {
         }
         let timer = &mut self.get_native_pair(rank).transfers;
         timer.absent_tick_count = if is_polling { 0 } else { timer.absent_tick_count + 1 };
-        let is_answer_due = timer.remaining_tick_count == 1 && is_polling;
+        let is_answer_due = timer.remaining_tick_count == 1;
         timer.remaining_tick_count = timer.remaining_tick_count.saturating_sub(1);
-        timer.polling_tick_count += u64::from(is_polling && !timer.pending.is_empty());
-        if timer.polling_tick_count >= TICKS_PER_QUERY {
-            timer.polling_tick_count = 0;
-            self.push_channel_control(rank, ChannelControl::TransferQuery);
+        timer.tick_count += u64::from(!timer.pending.is_empty());
+        if !timer.pending.is_empty() && timer.tick_count.is_multiple_of(TICKS_PER_QUERY) {
+            if timer.unanswered_query.is_some() {
+                (timer.cut_tick_count, timer.answer_count) = (timer.tick_count, 0);
+            } else {
+                timer.unanswered_query = Some(is_polling);
+                self.push_channel_control(rank, ChannelControl::TransferQuery);
+            }
         }
         if is_answer_due {
             let byte_count = self.count_awaited_bytes();
-            self.push_channel_control(rank, ChannelControl::TransferAnswer { byte_count });
+            self.push_channel_control(rank, ChannelControl::TransferAnswer { is_polling, byte_count });
         }
     }
 
@@ -151,13 +161,16 @@ impl Protocol {
     }
 
     /// The peer's own transfers have `byte_count` bytes, and may delay those with this rank.
-    pub(super) fn handle_transfer_answer(&mut self, source: u32, byte_count: u64) {
+    pub(super) fn handle_transfer_answer(&mut self, source: u32, is_polling: bool, byte_count: u64) {
         let transfer_time = Duration::from_secs(self.count_awaited_bytes().saturating_add(byte_count) / MIN_RATE);
         let timeout = self.get_failure_timeout().saturating_add(TIMEOUT_MARGIN + transfer_time);
         let is_awaited = self.iter_awaited_lengths(source).next().is_some();
         let timer = &mut self.get_native_pair(source).transfers;
-        timer.answer_count = if is_awaited { timer.answer_count + 1 } else { 0 };
-        if Duration::from_secs(timer.answer_count) > timeout {
+        let have_both_polled = timer.unanswered_query.take() == Some(true) && is_polling;
+        timer.answer_count = if is_awaited { timer.answer_count + u64::from(have_both_polled) } else { 0 };
+        // The library's timer has doubled since the stall began, also across gaps between cuts. A tick can be late.
+        let backoff_seconds = (2 * timer.cut_tick_count / TICKS_PER_QUERY).min(MAX_BACKOFF_SECONDS);
+        if Duration::from_secs(timer.answer_count.saturating_sub(backoff_seconds)) > timeout {
             self.add_notice(Notice { ranks: source..source + 1, observer: Some(self.rank) });
         }
     }

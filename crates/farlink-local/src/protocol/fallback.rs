@@ -149,7 +149,9 @@ impl Protocol {
             }
             ChannelControl::Confirmation { sequence } => self.handle_confirmation((source, sequence)),
             ChannelControl::TransferQuery => self.handle_transfer_query(source),
-            ChannelControl::TransferAnswer { byte_count } => self.handle_transfer_answer(source, byte_count),
+            ChannelControl::TransferAnswer { is_polling, byte_count } => {
+                self.handle_transfer_answer(source, is_polling, byte_count)
+            }
             ChannelControl::Pairing(control) => self.handle_pairing_control(source, control),
             ChannelControl::Resume => {
                 let pair = self.schedule_peer(source).native_pair.get_or_insert_default();

@@ -3,7 +3,7 @@
 use super::checker::check_results;
 use super::native::{NativeScenario, Phase};
 use super::program::Program;
-use super::scenario::{Family, Message, Scenario};
+use super::scenario::{Effect, Family, Message, Scenario};
 use super::{create_message, read_seeds, run_scenario};
 use crate::native::Activity;
 
@@ -124,6 +124,18 @@ fn lost_direct_payload_fails_both_ranks_but_not_while_one_computes() {
             let expected_times = computing_duration + 6000..computing_duration + 16_000;
             assert!(matches!(error_times[..], [time] if expected_times.contains(&time)), "{error_times:?}");
         }
+    }
+}
+
+#[test]
+fn direct_transfer_outlasts_the_backoff_of_its_library_after_repeated_cuts() {
+    const LAST_CUT_END: u64 = 20_400;
+    let mut scenario = create_pair_scenario([&[POLLING]; 2], &[create_message(0, 40_000, 300, 100)], true);
+    let create_cut = |index: u64| (Effect::Cut { hosts: [0, 1] }, 400 + index * 3500..2900 + index * 3500);
+    (scenario.faults, scenario.finalize_times) = ((0..6).map(create_cut).collect(), vec![60_000; 2]);
+    for (program, _) in run_scenario(&scenario) {
+        let error_time = find_completion_time(&program);
+        assert!((2 * LAST_CUT_END..4 * LAST_CUT_END).contains(&error_time), "{error_time} ms");
     }
 }
 
