@@ -14,6 +14,7 @@ behind its pair's fields, behind their envelopes, in its rank's rotation of pair
 - The inline budget is charged only for payloads that are inline.
 - A burst takes only half of the overtaking credit. A flood of 8-byte fields on 20 tags had taken all of it.
 - A pair whose next payload has a priority, or is one of a few small ones, is **urgent**. Urgent pairs get half of their rank's grants before the rotation, the shortest first.
+- A rank with an urgent pair asks its relays for a short grant outside their rotation. Such grants get up to half of the link.
 
 ## Telling fields from control messages
 
@@ -30,11 +31,26 @@ Nothing marks a control message, and a burst looks like the fields of one tag.
 **Wrong guesses.** The first fields of an exchange are inline, so their channels had no queued message, and all their later fields got a priority. A channel that alternates with the backlog for 64 KiB now joins it.
 The pair's queue was expected to be the whole delay. With it gone, the simulated p99 of 4 KiB messages fell only from 817 to 402 ms, and pairs without bulk data were the slowest: they waited for their rank's rotation.
 
-**Limit.** If the tags of the fields are one progression without a repetition, and a control message above 128 bytes continues it, that message is taken for a field.
+**Limit.** If the tags of the fields are one progression without a repetition, and a control message above 128 bytes continues it, that message is taken for a field
+(`known_issue_control_message_that_continues_the_tags_of_the_fields_waits_for_them`).
 
 ## Measurements
 
 Real processes on three cores of a busy machine, 400 Mbps, behind fields that take 3.8 s: 2,000 messages of 8 bytes take 36 ms, and 100 of 256 bytes 35 ms.
+
+Simulated at 10 Gbps and 45 ms, one seed each. The figures are the control p99 in ms, and the mean exchange as a multiple of its floor.
+
+| Ranks at each site, bulk data, control messages | Before | With the priority in pairs and ranks | … and urgent grants |
+| --- | --- | --- | --- |
+| 480, the default 3 GB, 8 KiB | 527; 1.026 | 381; 1.028 | 68; 1.026 |
+| 48, 1 GB of small fields, 64 bytes | 32; 1.030 | 35; 1.025 | 32; 1.029 |
+| 48, the same, 4 KiB | 817; 1.038 | 166; 1.034 | 76; 1.038 |
+| 48, the same, bursts of up to 3,000 of up to 256 bytes | | 164; 1.056 | 238; 1.028 |
+| 48, 1 GB of surface fields, 4 KiB | 561; 1.038 | 338; 1.033 | 239; 1.043 |
+| 48, the same, those bursts | | 417; 1.024 | 532; 1.024 |
+
+One crossing is 23 ms, so the aim is **not met** for payloads beyond the inline budget. Their median is 64 ms, which matches the 40 ms of data that a relay's grants and queue cover; its queue has no priority.
+Surface fields are probably slower because their pairs have few small fields, which are urgent too and precede a control message of their pair. A long burst gets at most half of its rank's share. No trace confirms these causes.
 
 **Tests.** `control_messages_of_any_size_and_count_pass_the_fields_of_other_tags` has four orders of tags. `crates/farlink-sim/tests/control_bursts.rs` draws sizes and bursts with the workload's new
 `max_control_bytes` and `max_control_burst`, also under faults.

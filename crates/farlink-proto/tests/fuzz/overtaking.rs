@@ -313,3 +313,10 @@ fn known_issue_probe_of_an_overtaken_channel_depends_on_the_link() {
     program.cluster.paused.clear();
     assert!(program.probe_message(create_pattern(Some(300))));
 }
+
+/// Correct: both messages pass the fields. Their tag is 9,999, and the 500 fields have consecutive tags.
+#[test]
+fn known_issue_control_message_that_continues_the_tags_of_the_fields_waits_for_them() {
+    assert!(measure_burst(|index| 9000 + index, 60_000, (1, 256)) < Duration::from_millis(250));
+    assert!(measure_burst(|index| 9499 + index, 60_000, (1, 256)) > Duration::from_secs(4));
+}
