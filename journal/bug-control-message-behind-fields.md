@@ -14,7 +14,9 @@ behind its pair's fields, behind their envelopes, in its rank's rotation of pair
 - The inline budget is charged only for payloads that are inline.
 - A burst takes only half of the overtaking credit. A flood of 8-byte fields on 20 tags had taken all of it.
 - A pair whose next payload has a priority, or is one of a few small ones, is **urgent**. Urgent pairs get half of their rank's grants before the rotation, the shortest first.
-- A rank with an urgent pair asks its relays for a short grant outside their rotation. Such grants get up to half of the link.
+
+The relay's rotation of ranks **remains**. The commit "Give urgent payloads a grant outside the relay's rotation" lets a rank ask for a short grant ahead of it, and is the last column below. A later commit withdraws it,
+because only a part of the simulator's tests had run with it. None had failed. It is worth restoring after a complete run.
 
 ## Telling fields from control messages
 
@@ -40,7 +42,7 @@ Real processes on three cores of a busy machine, 400 Mbps, behind fields that ta
 
 Simulated at 10 Gbps and 45 ms, one seed each. The figures are the control p99 in ms, and the mean exchange as a multiple of its floor.
 
-| Ranks at each site, bulk data, control messages | Before | With the priority in pairs and ranks | … and urgent grants |
+| Ranks at each site, bulk data, control messages | Before | Now | With urgent grants (withdrawn) |
 | --- | --- | --- | --- |
 | 480, the default 3 GB, 8 KiB | 527; 1.026 | 381; 1.028 | 68; 1.026 |
 | 48, 1 GB of small fields, 64 bytes | 32; 1.030 | 35; 1.025 | 32; 1.029 |
@@ -49,7 +51,7 @@ Simulated at 10 Gbps and 45 ms, one seed each. The figures are the control p99 i
 | 48, 1 GB of surface fields, 4 KiB | 561; 1.038 | 338; 1.033 | 239; 1.043 |
 | 48, the same, those bursts | | 417; 1.024 | 532; 1.024 |
 
-One crossing is 23 ms, so the aim is **not met** for payloads beyond the inline budget. Their median is 64 ms, which matches the 40 ms of data that a relay's grants and queue cover; its queue has no priority.
+One crossing is 23 ms, so the aim is **not met** for payloads beyond the inline budget. Their median is 64 to 73 ms. Most of the excess matches the 40 ms of data that a relay's grants and queue cover; its queue has no priority.
 Surface fields are probably slower because their pairs have few small fields, which are urgent too and precede a control message of their pair. A long burst gets at most half of its rank's share. No trace confirms these causes.
 
 **Tests.** `control_messages_of_any_size_and_count_pass_the_fields_of_other_tags` has four orders of tags. `crates/farlink-sim/tests/control_bursts.rs` draws sizes and bursts with the workload's new
