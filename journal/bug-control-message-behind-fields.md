@@ -39,6 +39,8 @@ The pair's queue was expected to be the whole delay. With it gone, the simulated
 ## Measurements
 
 Real processes on three cores of a busy machine, 400 Mbps, behind fields that take 3.8 s: 2,000 messages of 8 bytes take 36 ms, and 100 of 256 bytes 35 ms.
+Beside 600 MB of small fields at 1 Gbps, the p99 was 247 ms with 136 bytes and 239 ms with 128. In three alternating runs of small fields through MPI, a site's ranks took 1.9 to 2.4 s/GB before and 1.9 to 2.6 after,
+so the cost of the envelopes that run ahead is below the noise of that machine.
 
 Simulated at 10 Gbps and 45 ms, one seed each. The figures are the control p99 in ms, and the mean exchange as a multiple of its floor.
 
