@@ -36,6 +36,10 @@ The pair's queue was expected to be the whole delay. With it gone, the simulated
 **Limit.** If the tags of the fields are one progression without a repetition, and a control message above 128 bytes continues it, that message is taken for a field
 (`known_issue_control_message_that_continues_the_tags_of_the_fields_waits_for_them`).
 
+An independent, model-run test of this change found a wider limit, and a regression. Fields with a tag each in no progression all get a priority, so a control message that is as long as they are waits for them
+(`known_issue_longer_control_message_waits_for_fields_with_a_tag_each`). They also counted as a flood of short messages, which moved 200 messages of 64 bytes to the bulk lane: 2.6 s instead of 0.05.
+Only messages of up to 128 bytes count now (`burst_of_short_messages_passes_fields_with_a_tag_each`). Such fields still use up the overtaking credit and the inline budget.
+
 ## Measurements
 
 Real processes on three cores of a busy machine, 400 Mbps, behind fields that take 3.8 s: 2,000 messages of 8 bytes take 36 ms, and 100 of 256 bytes 35 ms.

@@ -320,3 +320,48 @@ fn known_issue_control_message_that_continues_the_tags_of_the_fields_waits_for_t
     assert!(measure_burst(|index| 9000 + index, 60_000, (1, 256)) < Duration::from_millis(250));
     assert!(measure_burst(|index| 9499 + index, 60_000, (1, 256)) > Duration::from_secs(4));
 }
+
+#[test]
+fn control_messages_whose_receives_are_posted_first_keep_passing_a_backlog() {
+    let mut program = receive_behind_backlog();
+    for round in 1..=20 {
+        for _ in 0..100 {
+            program.send_message((0, 1), 8, SendMode::Standard);
+            program.post_receive(create_pattern(Some(1)));
+        }
+        (0..8).for_each(|_| program.run_step());
+        assert_eq!(program.results.len(), 1 + 100 * round);
+    }
+    assert!(program.cluster.ranks[0].get_statistics().sent_bytes < 10_000_000, "the backlog has left");
+}
+
+/// Gives each field its own tag, in no arithmetic progression.
+fn select_level_tag(index: u32) -> u32 {
+    10_000 + index / 60 * 100 + index % 60
+}
+
+#[test]
+fn burst_of_short_messages_passes_fields_with_a_tag_each() {
+    let duration = measure_burst(select_level_tag, 4000, (200, 64));
+    assert!(duration < Duration::from_millis(500), "{duration:?}");
+}
+
+/// Correct: the message passes these fields as it passes those of one tag.
+#[test]
+fn known_issue_longer_control_message_waits_for_fields_with_a_tag_each() {
+    assert!(measure_burst(|_| 0, 4000, (1, 8192)) < Duration::from_millis(250));
+    assert!(measure_burst(select_level_tag, 4000, (1, 8192)) > Duration::from_secs(4));
+}
+
+/// Correct: the wildcard receive stays unmatched during the outage, so that a site-local message can take it.
+#[test]
+fn known_issue_wildcard_receive_matches_an_envelope_whose_payload_is_cut_off() {
+    let mut program = receive_behind_backlog();
+    (0..30).for_each(|_| program.run_step());
+    let relay_indexes = program.cluster.ranks.len()..program.cluster.ranks.len() + program.cluster.relays.len();
+    program.cluster.paused.extend(relay_indexes);
+    let pattern = Pattern { source: None, ..create_pattern(Some(0)) };
+    let operation = (0..1000).map(|_| program.post_receive(pattern)).last().unwrap();
+    (0..500).for_each(|_| program.run_step());
+    assert!(program.cluster.ranks[2].get_pattern(operation).is_none() && !program.results.contains_key(&operation));
+}

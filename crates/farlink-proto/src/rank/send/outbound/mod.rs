@@ -201,6 +201,9 @@ impl Outbound {
         let is_short = length <= ALWAYS_INLINE_LENGTH || matches!(priority, Some(Priority::ShortBurst(_)));
         let overtaking = self.overtaker.add_message((sequence, channel), is_short, progress);
         let is_overtaking = overtaking.is_some();
+        if !is_overtaking && length <= ALWAYS_INLINE_LENGTH {
+            self.overtaker.count_short_message();
+        }
         // An empty message has no chunk that could take its envelope along.
         let prefers_bulk = (length > 0 && self.overtaker.is_flooding(sequence, progress))
             || (length > ALWAYS_INLINE_LENGTH && (self.is_behind_backlog(sequence) || (has_queue && !is_short)));

@@ -83,7 +83,6 @@ impl Overtaker {
         } else if is_short && let Some(overtaking) = self.try_overtake(channel, progress) {
             return Some(overtaking);
         }
-        self.short_message_count += u64::from(is_short);
         self.last_channel = channel;
         self.last_sequences.insert(channel, sequence);
         if self.last_sequences.len() > self.prune_length {
@@ -96,6 +95,11 @@ impl Overtaker {
     /// Returns a sequence number from which on `selector` matches only messages that overtake or are acknowledged.
     pub fn find_selected_end(&self, selector: Selector) -> u64 {
         self.last_sequences.range(selector.get_channels()).map(|(_, sequence)| sequence + 1).max().unwrap_or(0)
+    }
+
+    /// Counts a message of up to `ALWAYS_INLINE_LENGTH` that does not overtake. Longer ones are no part of a flood.
+    pub fn count_short_message(&mut self) {
+        self.short_message_count += 1;
     }
 
     /// Returns whether the short message `sequence`, which does not overtake, belongs to a flood.
