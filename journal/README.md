@@ -33,6 +33,8 @@ Bugs:
 - [A link that had recovered stayed slow](bug-slow-state-with-jitter.md)
 - [Small messages beside fields exceeded `max_rate`](bug-small-messages-exceed-max-rate.md)
 - [A node that loses large packets delays healthy nodes](bug-stalled-node-takes-the-grants.md)
+- [The default transport stayed on QUIC behind a firewall that limits UDP](bug-auto-stays-on-throttled-udp.md)
+- [Under QUIC, a busy relay exceeded `relay_memory`](bug-quic-exceeds-relay-memory.md)
 
 ## The cost of bulk data
 
@@ -46,6 +48,7 @@ Decisions:
 - [A relay's processor time for each byte](forwarding-cost.md)
 - [Long frames, and what limits 100 Gbps on one machine](long-frames.md)
 - [The cost of each byte on AMD processors, and the state of each target](cost-of-each-byte.md)
+- [Where the time goes](where-the-time-goes.md)
 
 Bugs:
 
@@ -117,6 +120,7 @@ Bugs:
 - [Valgrind reported a comparison in the failure detector](bug-valgrind-reports-none.md)
 - [A rank's own loss of its relays became a false verdict](bug-verdicts-after-own-outage.md)
 - [Ranks that waited in turn for a slow link were declared unreachable](bug-waiting-for-a-turn.md)
+- [Four ways in which a usable link ends a job](bug-false-link-failures.md)
 
 ## Buffer budgets
 
@@ -515,6 +519,8 @@ Bugs:
 - [A sensor with `=` in its path still lost exported Bash functions](bug-sensor-path-with-equals-sign.md)
 - [The supervisor failed under a blocked SIGCHLD, and in a directory named `~run`](bug-supervisor-inherits-settings.md)
 - [The supervisor exited when it could not spawn the next relay](bug-supervisor-spawn-failure.md)
+- [The memory limit of a co-mounted control group was missed](bug-co-mounted-control-group.md)
+- [Unauthenticated QUIC handshakes took a relay to 940 MiB](bug-quic-handshake-flood.md)
 
 ## Operator commands, metrics and alerts
 
@@ -613,6 +619,7 @@ Decisions:
 - [The target's size on separate machines](target-size.md)
 - [What the simulator found](simulator-findings.md)
 - [Tests and promises that had become weaker](test-strength.md)
+- [An independent review of changed tests](test-strength-review.md)
 
 Bugs:
 
@@ -631,3 +638,6 @@ Bugs:
 - [`verify` passed histories of two runs, or of another workload](bug-verify-accepts-other-run.md)
 - [`verify` ignores a damaged statistics file](bug-verify-ignores-a-damaged-statistics-file.md)
 - [`verify` ignores the statistics of relays with their own names](bug-verify-ignores-named-relays.md)
+- [A test of exit statuses met a race in MPICH's launcher](bug-hydra-placeholder-status.md)
+- [`scenarios::slow_receiver` failed on a busy machine](bug-slow-receiver-test.md)
+- [The test of wildcard receives from threads timed out in CI](bug-wildcard-threads-timeout.md)
