@@ -17,7 +17,7 @@ The new cases for the memory limit, UDP loss and the QUIC windows failed with th
 | 2fc772a4 | `full_quic_windows_leave_room_for_the_grants_and_the_process` | Restored | Its 3/4 of the memory counts sockets twice, and implies the earlier 5/8 for the earlier inputs. But it set `has_udp_traffic` itself, where the old test sent frames. `udp_traffic_in_either_direction_selects_the_quic_windows` now covers that flag. Only the call of `record_udp_input` has no unit test |
 | bed732c9 | `scenarios/transport-change.toml` | Restored by 73b5ef42 | The file is the same as before bed732c9 |
 | 9ecf1e0d | A death in the native creation | Restored by 73b5ef42 | The earlier timing is back as a second test. It accepts both legal outcomes, and ties the count of checkpoints to each. The first test still requires a stranded rank |
-| 1ca18353 | The MPI test of overtaking | **Weaker** at 9e0df76c | A starvation or lost message that needs 3,000 fields at 1 Gbps passes. Needs a second test with those and the default `failure_timeout` |
+| 1ca18353 | The MPI test of overtaking | **Weaker** at 9e0df76c | A starvation or lost message that needs 3,000 fields at 1 Gbps passes. A second test with those and the default `failure_timeout` has since restored it |
 | e4e4876e | `exchange_of_all_pairs_that_saturates_the_network_is_no_failure` | **Weaker** | Its body is the same, but 8 slots removed the overload under which it had found a false failure, whose cause is not traced. Needs a variant with its own competing load |
 | 207755f9 | `resubmission_beside_the_survivors_of_an_mpi_site` | **Weaker** in one case | No real process starts between the kill and its report any more, so a hang in that race passes. `labels::*` has each order separately. Needs a variant that accepts a named failure or a join, and no hang |
 | e47c266d, daf66b5c, 6b5758a5 | Labels in tests that restart a rank during the join | **Weaker** in one case | The outcome without a label changed on purpose, and `labels::*` tests it. But no simulated seed restarts a rank during the join without one. Needs such seeds with `expect = "either"` |
