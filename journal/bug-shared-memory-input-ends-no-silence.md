@@ -22,7 +22,8 @@ So the likely cause is a rank that got no processor for longer than the test's t
 
 **The cause, traced.** With 24 copies on two cores, the test failed in 33 of 48 runs, and in 21 of 48 with the [bounded detector](bounded-failure-detector.md). Each rank then logged its own stalls. Of eleven traced failures,
 all were within a host, and in eight the excluded rank had itself not run for 3.1 to 26 s, which is above the test's timeout. Most were low ranks, which run while the test's one process still starts the others.
-In the other three, no stall exceeded 2.8 s. A handshake over a Unix socket needs two turns of each rank and ended no silence, so shorter stalls could add up. Its proofs now count as input, like those over TCP.
+In the other three, no stall exceeded 2.8 s. A handshake over a Unix socket needs two turns of each rank and ends no silence, so shorter stalls can add up. That is open.
+Counting its proofs as input **failed**: a rank that cannot map the shared memory repeats the handshake for ever, so its pair never got an error. `rank_that_cannot_map_shared_memory_is_not_reported_as_exited` hung in CI.
 With 30 copies on six cores, neither version failed in 90 runs.
 
-**Tests.** `messages_over_shared_memory_restart_the_timeout_of_a_probe` and `handshake_over_a_unix_socket_counts_as_input_of_each_rank`.
+**Test.** `messages_over_shared_memory_restart_the_timeout_of_a_probe`.

@@ -482,10 +482,7 @@ fn observe_handshake(
     pacer: &mut DialPacer,
     observations: &mut Vec<Observation>,
 ) {
-    if handshake.is_unix {
-        return observations.extend(is_verified.then(|| Observation::Input(handshake.peer, Instant::now())));
-    }
-    if handshake.is_size_test || handshake.is_connecting() {
+    if handshake.is_unix || handshake.is_size_test || handshake.is_connecting() {
         return;
     }
     let Some(status) = read_socket_status(&handshake.socket) else { return };

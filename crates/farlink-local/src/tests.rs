@@ -577,32 +577,6 @@ fn own_connection_attempts_do_not_evict_accepted_ones() {
 }
 
 #[test]
-fn handshake_over_a_unix_socket_counts_as_input_of_each_rank() {
-    let site = Site::bind_ranks(&[0, 0]);
-    let table = ContactTable::new(0, site.listeners.iter().map(Listeners::encode_contact).collect());
-    let create_connector = |(options, listeners): (&JoinOptions, _)| {
-        let (poll, contacts) = (mio::Poll::new().unwrap(), table.select_contacts(options.rank, usize::MAX));
-        let directory = directory::Directory::new(options.secret.clone(), options.rank, 0..2, &contacts).unwrap();
-        let (lookup, registry) = (Box::new(|_: &[u32]| RelayAnswers::default()), poll.registry().try_clone().unwrap());
-        (connector::Connector::new(directory, listeners, lookup, registry).unwrap(), poll)
-    };
-    let mut connectors = Vec::from_iter(site.options.iter().zip(site.listeners).map(create_connector));
-    connectors[0].0.start_dial(1, connector::DialOptions::default());
-    connectors[0].0.handle_timeout(Instant::now(), &contact_log::ContactLog::new(0..2), |_| true);
-    let mut events = mio::Events::with_capacity(4);
-    wait_until(|| {
-        for (connector, poll) in &mut connectors {
-            poll.poll(&mut events, Some(Duration::ZERO)).unwrap();
-            events.iter().for_each(|event| connector.handle_event(event.token()));
-        }
-        connectors.iter().all(|(connector, _)| !connector.outcomes.is_empty())
-    });
-    for ((connector, _), peer) in connectors.iter().zip([1, 0]) {
-        assert!(matches!(connector.observations[..], [connector::Observation::Input(rank, _), ..] if rank == peer));
-    }
-}
-
-#[test]
 fn only_a_reset_proves_that_nothing_listens() {
     let listener = bind_shared_port(Ipv4Addr::LOCALHOST, 0);
     let address = listener.local_addr().unwrap();
