@@ -639,5 +639,6 @@ Bugs:
 - [`verify` ignores a damaged statistics file](bug-verify-ignores-a-damaged-statistics-file.md)
 - [`verify` ignores the statistics of relays with their own names](bug-verify-ignores-named-relays.md)
 - [A test of exit statuses met a race in MPICH's launcher](bug-hydra-placeholder-status.md)
+- [The differential test met a race in Open MPI's buffered sends](bug-native-threaded-bsend.md)
 - [`scenarios::slow_receiver` failed on a busy machine](bug-slow-receiver-test.md)
 - [The test of wildcard receives from threads timed out in CI](bug-wildcard-threads-timeout.md)

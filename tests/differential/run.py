@@ -122,7 +122,8 @@ def report_library(
 
 def list_plans(library: str, arguments: argparse.Namespace) -> list[Plan]:
     seeds = range(arguments.seed, arguments.seed + arguments.count * arguments.stride, arguments.stride)
-    defects = {name for name, defect in NATIVE_DEFECTS.items() if remove_transport(library) in defect.libraries}
+    names = {library, remove_transport(library)}
+    defects = {name for name, defect in NATIVE_DEFECTS.items() if names.intersection(defect.libraries)}
     known_defects = frozenset(defects.difference(arguments.keep_defects))
     plans = [create_plan(seed, frozenset(LIBRARIES[library][1]), known_defects) for seed in seeds]
     if arguments.steps is not None:
