@@ -41,6 +41,7 @@ use self::pair_table::PairTable;
 pub use self::receive::receive_budget::{PayloadCharge, ReceiveBudget};
 use self::receive::receiver::Receiver;
 use self::resources::PairResources;
+pub(crate) use self::resources::SMALL_MESSAGE_LENGTH;
 use self::send::batching::Output;
 pub use self::send::outbound::SendCredit;
 pub use self::send::short::{SendHeader, ShortSend};

@@ -102,6 +102,10 @@ impl PairTable {
         self.urgent_peers.range(ranks).take(count).map(|(peer, length)| (*length, (*peer, &self.pairs[peer])))
     }
 
+    pub fn has_urgent_pair(&self, ranks: Range<u32>) -> bool {
+        self.urgent_peers.range(ranks).next().is_some()
+    }
+
     pub fn get_bulk_pair_count(&self) -> usize {
         self.bulk_queue.len()
     }
@@ -144,7 +148,7 @@ impl PairTable {
             self.has_new_output[output as usize] = true;
         }
         if let Some(length) = pair.outbound.estimate_urgent_length().filter(|_| pair.get_bulk_demand() > 0) {
-            self.urgent_peers.insert(peer, length);
+            self.has_new_output[Output::Demand as usize] |= self.urgent_peers.insert(peer, length).is_none();
         } else {
             self.urgent_peers.remove(&peer);
         }

@@ -72,6 +72,8 @@ pub(crate) enum RankMessage {
         finished_grant_count: u64,
         /// For each site whose value changed: the bytes that the rank could send through this relay now.
         backlogs: Vec<(usize, u64)>,
+        /// The sites toward which a short payload waits, which asks for one grant outside the rotation.
+        urgent_sites: Vec<usize>,
     },
     /// On the control connection, and repeated while messages to or from `peer` wait. It only informs operators.
     Stall { peer: u32, duration: Duration },

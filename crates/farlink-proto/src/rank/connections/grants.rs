@@ -13,6 +13,9 @@ pub(crate) struct Grants {
     /// The last announced demand, by site.
     demands: Vec<u64>,
     needs_report: bool,
+    /// The sites of the urgent requests that no grant has answered, and those that the next report has.
+    requested_sites: Vec<usize>,
+    urgent_sites: Vec<usize>,
     /// Whether a task fills the next frame of the connection.
     pub is_filling: bool,
     /// A report that must follow that frame, because it finishes its grant.
@@ -40,7 +43,17 @@ impl Grants {
     }
 
     pub(super) fn add_grant(&mut self, now: Time, grant: Grant) {
+        self.requested_sites.retain(|site| *site != grant.site);
         self.queue.push_back((grant, now + grant.slack));
+    }
+
+    /// Asks for an urgent grant toward `site` in the next report, unless a grant is open or requested.
+    pub fn request_urgent_grant(&mut self, site: usize) {
+        if !self.requested_sites.contains(&site) && self.queue.iter().all(|(grant, _)| grant.site != site) {
+            self.requested_sites.push(site);
+            self.urgent_sites.push(site);
+            self.needs_report = true;
+        }
     }
 
     /// Records that the relay waits for the confirmation of a frame.
@@ -63,8 +76,11 @@ impl Grants {
         }
         let backlogs =
             demands.iter().copied().enumerate().filter(|(site, demand)| self.demands[*site] != *demand).collect();
+        // The relay drops the request of a rank without demand.
+        self.requested_sites.retain(|site| demands[*site] > 0);
         self.demands = demands;
-        Some(RankMessage::BulkReport { read_bytes, finished_grant_count: self.finished_count, backlogs })
+        let urgent_sites = std::mem::take(&mut self.urgent_sites);
+        Some(RankMessage::BulkReport { read_bytes, finished_grant_count: self.finished_count, backlogs, urgent_sites })
     }
 }
 

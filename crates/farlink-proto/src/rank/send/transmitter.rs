@@ -271,6 +271,11 @@ impl Transmitter {
         {
             demands[job.find_site_of_rank(peer)] += pair.get_bulk_demand();
         }
+        for site in (0..job.sites.len())
+            .filter(|site| demands[*site] > 0 && pairs.has_urgent_pair(job.sites[*site].ranks.clone()))
+        {
+            connections.get_grants(relay_index).request_urgent_grant(site);
+        }
         connections.report_demands(relay_index, demands);
     }
 

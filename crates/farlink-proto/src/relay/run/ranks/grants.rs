@@ -149,6 +149,15 @@ impl Grants {
         Ok(())
     }
 
+    /// Applies the `urgent_sites` of a `RankMessage::BulkReport`.
+    pub(super) fn add_urgent_requests(&mut self, rank: u32, sites: &[usize]) -> Result<(), WireError> {
+        for site in sites {
+            let scheduler = self.schedulers.get_mut(*site).ok_or(WireError("a bulk report names an unknown site"))?;
+            scheduler.add_urgent_request(rank);
+        }
+        Ok(())
+    }
+
     fn update_demands(&mut self, rank: u32) {
         let account = &self.accounts[&rank];
         let is_late = account.grants.front().is_some_and(|grant| grant.state != GrantState::Active);

@@ -286,9 +286,10 @@ impl Attachments {
                 }
                 Ok(RankInput::Heartbeat(run_id.map(|run_id| (run_id, run_log, *totals))))
             }
-            RankMessage::BulkReport { read_bytes, finished_grant_count, backlogs } => {
+            RankMessage::BulkReport { read_bytes, finished_grant_count, backlogs, urgent_sites } => {
                 let backlogs = backlogs.into_iter().filter(|(site, _)| *site != context.site);
                 self.grants.handle_report(rank, finished_grant_count, backlogs)?;
+                self.grants.add_urgent_requests(rank, &urgent_sites)?;
                 let released_bytes = attachment.unconfirmed.confirm_frames(read_bytes);
                 self.delivery_bytes -= released_bytes;
                 context.delivery.release_bytes(released_bytes);
