@@ -159,3 +159,13 @@ So the job is joined again within 60 s, and computes 3 s after that limit. With 
 
 In the first run, `farlink status` named the lost gateway, and the link during the partition. Three of its 24 answers were `STALLED` for ranks without a fault:
 one just after the join, one before the first exchange, and one for 27 ranks of one node in the second.
+
+## With the bounded failure detector
+
+### Questions
+
+The [present site-local detector](bounded-failure-detector.md) has run with 1,200 processes on one machine, which holds no more.
+
+1. Do 1,920 + 15,360 MPI processes get through the join, exchanges, a slow machine, a cut within a site, a gateway's power loss and finalize? Does a destroyed machine give errors in time?
+2. Where does the exchange's time go, and that of the slowest control messages of up to 8 KiB, beside the machines' own delay under the same load? Bare TCP needs 32 + 32 gateways for 40 Gbps.
+3. What do the changes that follow from that table gain on separate machines?
