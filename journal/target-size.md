@@ -169,3 +169,25 @@ The [present site-local detector](bounded-failure-detector.md) has run with 1,20
 1. Do 1,920 + 15,360 MPI processes get through the join, exchanges, a slow machine, a cut within a site, a gateway's power loss and finalize? Does a destroyed machine give errors in time?
 2. Where does the exchange's time go, and that of the slowest control messages of up to 8 KiB, beside the machines' own delay under the same load? Bare TCP needs 32 + 32 gateways for 40 Gbps.
 3. What do the changes that follow from that table gain on separate machines?
+
+### The method of these runs
+
+The machines, MPICH and the launch are those of [the earlier runs](#the-method-with-mpi). The program is another, from an independent, model-run test, and is not part of the repository. It verifies every word,
+and starts each exchange at a multiple of 5 s. A rank blocks in `MPI_Waitall`, unless it has control messages: those ranks poll every millisecond. Control messages have a fixed schedule, and count from it until 90% of the machines have finished.
+Each machine's clock is compared with one gateway's before a run, by the fastest of 12 round trips.
+
+Bare TCP has 480 streams each way, on fixed routes through two gateways, and sends 60 GB and 26 GB. Its rate is what the compute machines receive from the third to the eighth second.
+For the machines' own delay, each compute machine sends ten datagrams a second through two random gateways to a random machine of the other site. An ordinary process forwards them.
+
+### Before the changes
+
+At commit `9f049e24`, with default settings and without root.
+
+**One slow machine stalled the job.** All 17,280 ranks joined in 21 s, and the first exchange took 8.6 s. The hypervisor withheld 50 to 70% of one machine of the large site, which until then had 6,600 sockets and dialed nothing.
+Within 2 s, as the second exchange began, it had 14,800 sockets, and soon 33,000, with 1,000 to 4,000 connection attempts and up to 45,000 packets a second. It had not recovered after 8 minutes,
+when it had 253,000 half-open connections from its site, and 2,000 dials to relays. `farlink status` named its 128 ranks as unheard. No fault was needed. So the bounds of each rank's probes and dials did not bound a host's.
+
+**Wrong guess:** that 1,200 ranks on six cores of one machine had shown the overload to be gone. There all ranks are equally slow, and here 15,000 fast ones wait for 128.
+
+The second run left out that machine and three more. It took the ranks through the join, [seven exchanges](where-the-time-goes.md#at-full-size-with-the-bounded-failure-detector), a gateway's power loss, a cut within the large site, and finalize.
+The records of 16 of its machines were not retrieved. The 15,232 ranks of the others verified every byte, and exited with 0.

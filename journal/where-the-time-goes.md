@@ -101,3 +101,45 @@ The last ones mostly had more work and a slower machine at once: 12 to 18 times 
   The runs above differ from that one in their size too, so they do not measure the change.
 - **A starved machine** costs more than its lost time: see [the faults](target-size.md#faults-with-mpi).
 - **Join and finalize**, at 32 ranks a core: see [the runs](target-size.md#runs-with-mpi).
+
+## At full size, with the bounded failure detector
+
+The code is commit `9f049e24`. **1,920 + 15,360 MPI processes** exchanged 30 GB and 13 GB in 245,760 messages, on 60 + 120 compute machines and 30 + 30 gateways with 4 cores, 45 ms apart.
+Every pair has data, and one in 400 has 150 times as much as the others, up to 290 MB. Beside that, 960 ranks each send 20 control messages a second: half of the ranks 64 bytes, and the others 136 bytes to 8 KiB.
+[The method](target-size.md#the-method-of-these-runs) has the details.
+
+**The first run stalled for good** in its second exchange, because [one slow machine collapsed](target-size.md#before-the-changes). The table is of the second run, which left out the four slowest of the 244 machines.
+
+**The limit is 5.8 to 8.0 s**: 43 GB at the 59 and 43 Gbps that bare TCP sustained in both directions together, ten minutes before the run and just after it. The gateways' tunnels set that rate.
+A control message's limit is the machines' *own delay*: that of datagrams along three such hops, during the same exchange. On idle machines its median and p99 were 28 and 45 to 51 ms.
+
+The join took 17.3, 17.5 and 17.8 s from the launch, of which 8.7 s passed before Farlink's part began. Finalize took 9.5, 9.7 and 10.0 s. Posting ended after at most 0.06, 0.10 and 0.29 s.
+
+| Exchange | Completed: 50%, 90%, all (s) | ÷ the limit | 64 B: median, p99 (ms) | Up to 8 KiB | Own delay | The last one |
+| --- | --- | --- | --- | --- | --- | --- |
+| 1 | 6.1, 7.9, 10.8 | 1.3–1.9 | 46, 322 | 302, 3,268 | 47, 168 | The slow pair |
+| 2 | 7.2, 9.2, 21.1 | 2.6–3.6 | 41, 298 | 262, 5,241 | 42, 148 | The peers of one machine with about 30% withheld; the slow pair took 16.0 |
+| 3 | 6.7, 8.7, 14.9 | 1.9–2.6 | 40, 200 | 258, 4,490 | 41, 130 | The slow pair |
+| 4, a gateway is cut off and loses power within its first 2 s | 7.2, 9.2, 25.3 | 3.2–4.4 | 41, 188 | 266, 4,620 | 42, 122 | The slow pair |
+| 5, without that gateway | 6.6, 8.4, 28.2 | 3.5–4.9 | 46, 343 | 300, 4,183 | 46, 154 | The slow pair |
+| 6, a third of the large site is cut from the rest for 10 s | 6.2, 8.2, 13.6 | 1.7–2.3 | 49, 323 | 295, 3,843 | 48, 149 | The slow pair |
+| 7 | 6.2, 8.3, 13.8 | 1.7–2.4 | 48, 250 | 267, 3,896 | 47, 133 | The slow pair |
+
+| Processors until the 90% (%) | Computing | Kernel, with sending | Disk or waiting | Withheld | Packets a second from each |
+| --- | --- | --- | --- | --- | --- |
+| Compute machines | 9–10 | 19–22 | 59–66 | 6–11 | 1,100–2,400 |
+| Gateways | 11–13 | 40–44 | 32–37 | 8–13 | 10,500–14,200 |
+| Gateways under bare TCP | 5 | 44–45 | 43 | 7–8 | 5,700–6,000 |
+| Gateways with only the control messages | 10–11 | 22–23 | 54–59 | 9–13 | 7,100–7,300 |
+| Gateways without traffic | 3–5 | 8–10 | 78–85 | 3–8 | 1,300–1,900 |
+
+Up to the 90%, the compute machines waited for the gateways, which forwarded 38 to 45 Gbps. The table shows four causes, the largest first.
+
+1. **Control messages above 128 bytes take 25 times the machines' own p99**, and those of 64 bytes 1.5 to 2.2 times. They travel with the bulk data, through every queue of its path.
+2. **The long tail is 27 to 70% of an exchange.** *The slow pair* has 250 MB, like 30 others that ended after 5.4 to 11 s. Its receiver's node was tied to two relays, and the hypervisor withheld 30 to 50% of both gateways.
+   It got 80 to 300 Mbps while 28 other gateways idled. About four of 30 gateways were that slow at any time, so some node always has two of them.
+3. **A slow machine spends its time on being late.** With 50 to 70% withheld it never recovered.
+4. **Short packets take the gateways' capacity.** A control message costs each gateway on its path about eight packets and 1.2 ms of processor time.
+
+At the brief's size, 480 + 480 ranks had 15 + 15 compute machines, 8 + 8 gateways and a link of 10 Gbps. The gateways again were the limit, with 14 Gbps in both directions together.
+Six exchanges of 3 GB each way took 3.5 to 4.1 s, or 1.4 to 1.7 × the link's floor, with a tail of 2 to 9%. The p99 was 133 to 202 ms with 64 bytes and 931 to 1,849 ms with up to 8 KiB, beside an own delay of 170 to 439 ms.
