@@ -17,7 +17,7 @@ const MAX_REQUEST_COUNT: u32 = 3;
 
 /// A gateway by its relay index, or a node by its index.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
-enum Machine {
+pub enum Machine {
     Gateway(usize),
     Node(usize),
     Neighbor(usize),
@@ -56,7 +56,7 @@ impl Lans {
         }
     }
 
-    fn find_machine(&self, host: Host) -> Machine {
+    pub fn find_machine(&self, host: Host) -> Machine {
         match host {
             Host::Relay(relay) => Machine::Gateway(relay),
             Host::Rank(rank) | Host::Supervisor(rank) => Machine::Node(self.rank_nodes[rank as usize]),

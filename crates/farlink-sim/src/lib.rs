@@ -18,6 +18,7 @@ mod family;
 mod generate;
 mod lan;
 mod link;
+mod machines;
 mod payload;
 mod process;
 mod program;
@@ -32,9 +33,10 @@ mod transport;
 pub use campaign::{Campaign, SeedFailure, SeedGroup, run_campaign};
 pub use family::{FAMILIES, Family};
 pub use generate::{generate_scenario, generate_scenario_with_timeout};
+pub use machines::{Machine, Machines};
 pub use process::Serialization;
 pub use shrink::shrink_scenario;
-pub use simulation::{simulate_scenario, simulate_with_serialization};
+pub use simulation::{simulate_on_machines, simulate_scenario, simulate_with_serialization};
 
 use rand::SeedableRng;
 
@@ -51,6 +53,7 @@ enum RandomStream {
     Processes,
     Family,
     Faults,
+    Machines,
 }
 
 fn create_random(seed: u64, stream: RandomStream) -> Random {

@@ -5,9 +5,10 @@ use std::time::Duration;
 use farlink_proto::SMALL_SEGMENT_SIZE;
 use farlink_scenario::{Fault, Link, LinkEffect, LinkScope, PACKET_OVERHEAD_BYTES, Scenario, compute_available_rate};
 use rand::Rng;
-use rustc_hash::FxHashSet;
+use rustc_hash::{FxHashMap, FxHashSet};
 
-use crate::lan::Lans;
+use crate::lan::{self, Lans};
+use crate::machines::{Machine, Machines};
 use crate::{Random, RandomStream, create_random};
 
 /// `TCP_MAXSEG` includes these bytes of each packet.
@@ -82,6 +83,8 @@ pub struct Links {
     paths: Vec<Vec<Path>>,
     /// When each queue becomes empty: one for each ordered pair of sites, then two for each gateway.
     queue_ends: Vec<Duration>,
+    /// Each gateway and each node of limited speed, and when its queue becomes empty.
+    machine_queues: FxHashMap<lan::Machine, (Machine, Duration)>,
     /// The hosts whose machine is off or paused.
     silent_hosts: FxHashSet<Host>,
     pub lans: Lans,
@@ -106,12 +109,36 @@ impl Links {
             lans: Lans::new(rank_nodes.clone()),
             rank_nodes,
             paths: Vec::new(),
+            machine_queues: FxHashMap::default(),
             silent_hosts: FxHashSet::default(),
             lan_delay: Duration::from_micros(random.random_range(20..200)),
             random,
         };
         links.apply_faults(Duration::ZERO, &[]);
         links
+    }
+
+    pub fn set_machines(&mut self, machines: &Machines) {
+        let gateways = (0..).map(lan::Machine::Gateway).zip(&machines.gateways);
+        let entries = gateways.chain((0..).map(lan::Machine::Node).zip(&machines.nodes));
+        self.machine_queues = entries.map(|(id, machine)| (id, (*machine, Duration::ZERO))).collect();
+    }
+
+    /// Returns the machines of both `hosts`, unless they are the same or no machine has a limit.
+    fn iter_machines(&self, hosts: [Host; 2]) -> impl Iterator<Item = lan::Machine> + use<> {
+        let machines = (!self.machine_queues.is_empty()).then(|| hosts.map(|host| self.lans.find_machine(host)));
+        machines.filter(|[source, destination]| source != destination).into_iter().flatten()
+    }
+
+    /// Queues `bit_count` bits at the machines of both `hosts`, and returns when they have passed.
+    fn pass_machines(&mut self, now: Duration, hosts: [Host; 2], bit_count: u64) -> Duration {
+        let mut end_time = now;
+        for id in self.iter_machines(hosts) {
+            let Some((machine, queue_end)) = self.machine_queues.get_mut(&id) else { continue };
+            *queue_end = now.max(*queue_end) + Duration::from_nanos(bit_count * 1_000_000_000 / machine.bits_per_second);
+            end_time = end_time.max(*queue_end + machine.delay);
+        }
+        end_time
     }
 
     /// Replaces the set of active faults.
@@ -235,8 +262,9 @@ impl Links {
         let Some(path) = self.find_path(source, destination).cloned() else {
             let has_passed = self.lans.transmit_packet(now, source, destination)
                 && !self.lans.exceeds_mtu(source, destination, packet_size);
+            let bit_count = 8 * (length + packet_count * PACKET_OVERHEAD_BYTES as usize) as u64;
             return Transmission {
-                arrival_time: has_passed.then_some(now + self.lan_delay),
+                arrival_time: has_passed.then(|| self.pass_machines(now, [source, destination], bit_count) + self.lan_delay),
                 ..Transmission::default()
             };
         };
@@ -256,7 +284,7 @@ impl Links {
         }
         let wire_length = length + packet_count * PACKET_OVERHEAD_BYTES as usize;
         let bit_count = 8 * (wire_length + lost_packet_count * wire_length / packet_count) as u64;
-        let mut transmit_end = now;
+        let mut transmit_end = self.pass_machines(now, [source, destination], bit_count);
         for (index, rate) in path.iter_queues() {
             self.queue_ends[index] =
                 now.max(self.queue_ends[index]) + Duration::from_nanos(bit_count * 1_000_000_000 / rate);

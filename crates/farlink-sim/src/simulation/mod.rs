@@ -16,6 +16,7 @@ use farlink_scenario::{FaultSchedule, LinkKind, Promise, Report, Scenario, Viola
 use self::neighbors::NeighborRank;
 use crate::application::{Application, Stage};
 use crate::link::Host;
+use crate::machines::Machines;
 use crate::process::{Environment, Process, Serialization, Trigger};
 use crate::program::Program;
 use crate::recorder::Recorder;
@@ -34,8 +35,18 @@ pub fn simulate_scenario(scenario: &Scenario) -> Result<Report, ConfigError> {
 
 /// Like [`simulate_scenario`], with the same report.
 pub fn simulate_with_serialization(scenario: &Scenario, serialization: Serialization) -> Result<Report, ConfigError> {
+    simulate_on_machines(scenario, &Machines::default(), serialization)
+}
+
+/// Like [`simulate_with_serialization`], on `machines` of limited speed.
+pub fn simulate_on_machines(
+    scenario: &Scenario,
+    machines: &Machines,
+    serialization: Serialization,
+) -> Result<Report, ConfigError> {
     scenario.validate()?;
     let mut simulation = Simulation::new(scenario, serialization)?;
+    simulation.environment.transport.links.set_machines(machines);
     let panic = catch_unwind(AssertUnwindSafe(|| simulation.run_to_end())).err();
     let mut report = simulation.create_report();
     if let Some(panic) = panic {
