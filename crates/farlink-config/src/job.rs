@@ -107,9 +107,9 @@ pub enum Attachment {
     Direct,
     /// Like `Subset`, and the ranks of a node share the connections of a forwarder, which runs in one of them.
     Shared,
-    /// Each rank connects to two relays, and to others while those are impaired. It saves the forwarder's extra hop. It
-    /// is never the default, because a relay's handshakes and reads then grow with its ranks, not with their nodes. Use
-    /// it for a large site with few ranks on each node. See `journal/attachment.md`.
+    /// Each rank connects to two or three relays, and to others while those are impaired. It saves the forwarder's extra
+    /// hop. It is never the default, because a relay's handshakes and reads then grow with its ranks, not with their nodes.
+    /// Use it for a large site with few ranks on each node. See `journal/attachment.md`.
     Subset,
 }
 
@@ -186,6 +186,9 @@ impl Job {
     /// The most pairs of a rank and a relay in such a site. See `journal/target-size.md`.
     const MAX_DIRECT_PAIR_COUNT: usize = 8192;
 
+    /// The least relays of a site whose subsets have three. See `journal/long-tail.md`.
+    const MIN_RELAY_COUNT_FOR_TRIPLES: usize = 8;
+
     /// Returns how long the ranks of a site wait for one of them that they cannot reach.
     pub fn get_rank_timeout(&self) -> Duration {
         self.rank_timeout.unwrap_or(self.failure_timeout)
@@ -199,9 +202,20 @@ impl Job {
         self.attachment.unwrap_or(if is_large { Attachment::Shared } else { Attachment::Direct })
     }
 
-    /// Returns whether each rank of `site` uses two of its relays, and others only while those are impaired.
+    /// Returns whether each rank of `site` uses a few of its relays, and others only while those are impaired.
     pub fn has_relay_subsets(&self, site: usize) -> bool {
         self.get_attachment(site) != Attachment::Direct && self.sites[site].relays.len() > 2
+    }
+
+    /// Returns the number of relays that a rank of `site` uses while none is impaired.
+    ///
+    /// With three, relays of unequal speed and load finish an exchange together. A subset has that many unless a relay would
+    /// then serve more ranks than that of a site with [`Attachment::Direct`].
+    pub fn count_relays_per_rank(&self, site: usize) -> usize {
+        let Site { ranks, relays, .. } = &self.sites[site];
+        let has_triples = relays.len() >= Self::MIN_RELAY_COUNT_FOR_TRIPLES
+            && 3 * ranks.len() <= Self::MAX_DIRECT_RANK_COUNT * relays.len();
+        if self.has_relay_subsets(site) { 2 + usize::from(has_triples) } else { relays.len() }
     }
 
     /// Returns the most ranks and forwarders of `site` that connect to one of its relays.

@@ -212,18 +212,22 @@ proptest! {
 fn default_attachment_depends_on_the_counts_of_ranks_and_relays() {
     use farlink_config::Attachment::{Direct, Shared};
     let address = parse_job(JOB_TEXT).relays[0].lan_address.clone();
-    for (rank_count, relay_count, expected) in [
-        (4096, 2, Direct),
-        (4097, 1, Shared),
-        (2048, 4, Direct),
-        (2049, 4, Shared),
-        (512, 16, Direct),
-        (513, 16, Shared),
+    for (rank_count, relay_count, expected, relays_per_rank) in [
+        (4096, 2, Direct, 2),
+        (4097, 1, Shared, 1),
+        (2048, 4, Direct, 4),
+        (2049, 4, Shared, 2),
+        (512, 16, Direct, 16),
+        (513, 16, Shared, 3),
+        (2049, 7, Shared, 2),
+        (10_922, 8, Shared, 3),
+        (10_923, 8, Shared, 2),
     ] {
         let mut job = Job::new("test", "job.secret");
         job.add_site("ocean", rank_count);
         (0..relay_count)
             .for_each(|index| _ = job.add_relay(format!("ocean-{index}"), address.clone(), address.clone()));
         assert_eq!(job.get_attachment(0), expected, "{rank_count} ranks, {relay_count} relays");
+        assert_eq!(job.count_relays_per_rank(0), relays_per_rank, "{rank_count} ranks, {relay_count} relays");
     }
 }

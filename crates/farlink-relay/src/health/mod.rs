@@ -166,9 +166,9 @@ fn describe_mismatch(job: &Job, peer: &PeerStatus) -> Option<String> {
 /// Returns the bytes that wait in the ranks of `site`, from those that they offer to each of its relays.
 fn combine_backlogs(job: &Job, site: usize, links: &[&LinkStatus]) -> u64 {
     let backlogs = || links.iter().map(|link| link.backlog_bytes);
-    let relays_per_rank = if job.has_relay_subsets(site) { 2 } else { links.len() as u64 };
+    let relays_per_rank = if job.has_relay_subsets(site) { job.count_relays_per_rank(site) } else { links.len() };
     // Ranks offer nothing to a relay that is drained.
-    backlogs().fold(backlogs().sum::<u64>() / relays_per_rank, u64::max)
+    backlogs().fold(backlogs().sum::<u64>() / relays_per_rank as u64, u64::max)
 }
 
 struct Evaluator<'a> {

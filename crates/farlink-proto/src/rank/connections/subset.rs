@@ -12,8 +12,6 @@ use crate::rank::timers::{Timer, Timers};
 use crate::summary::MAX_SUBSETS_PER_RELAY;
 use crate::{Lane, Time};
 
-/// The number of working relays in a subset.
-const SUBSET_LENGTH: u32 = 2;
 /// The time that a relay has to answer before a further one is tried, and a forwarder before it is bypassed.
 const ANSWER_TIMEOUT: Duration = Duration::from_millis(400);
 /// A pair adds a relay after this many timeouts in a row. With a long `failure_timeout` it waits for one more for each
@@ -23,8 +21,9 @@ const FAILURE_COUNT_PERIOD: Duration = Duration::from_secs(8);
 const MAX_FAILURE_COUNT: u32 = 16;
 /// A further relay is released when it has not been needed for this long.
 const RELEASE_DELAY: Duration = Duration::from_secs(5);
-/// A rank that uses more relays than this backs off its attempts at all but `SUBSET_LENGTH` of them.
+/// A rank that uses more relays than this backs off its attempts at all but `EAGER_RELAY_COUNT` of them.
 const MAX_EAGER_RELAY_COUNT: usize = 4;
+const EAGER_RELAY_COUNT: u32 = 2;
 /// The interval of those attempts is this for each relay in use, up to a part of `failure_timeout`.
 const BACKOFF_PER_RELAY: Duration = Duration::from_millis(500);
 const BACKOFF_DIVISOR: u32 = 16;
@@ -83,7 +82,8 @@ impl RelayConnections {
         let failure_count_per_relay = (URGENT_FAILURE_COUNT + period_count).min(MAX_FAILURE_COUNT);
         let added_count = (failure_count.unwrap_or(0).max(needs.failure_count) / failure_count_per_relay)
             .max(needs.added_relay_count);
-        let mut missing_count = SUBSET_LENGTH.saturating_add(needs.stalled_period_count).saturating_add(added_count);
+        let subset_length = self.identity.job.count_relays_per_rank(self.identity.site) as u32;
+        let mut missing_count = subset_length.saturating_add(needs.stalled_period_count).saturating_add(added_count);
         // Each relay that is tried in turn would lengthen this rank's outage, which may go on with the loss of the last one.
         let load_allowance = 4 * compute_load_allowance(&self.identity.job, self.identity.site);
         match self.run_id.map(|_| self.status_time + MAX_HEALTHY_AGE + load_allowance) {
@@ -149,7 +149,7 @@ impl RelayConnections {
         indexes.retain(|index| self.sessions[*index].selection.is_some());
         indexes.sort_by_key(|index| Reverse(self.sessions[*index].status_time));
         for (position, index) in (0..).zip(indexes) {
-            self.sessions[index].set_dial_backoff(now, (position >= SUBSET_LENGTH).then_some(interval));
+            self.sessions[index].set_dial_backoff(now, (position >= EAGER_RELAY_COUNT).then_some(interval));
         }
     }
 }

@@ -1,6 +1,6 @@
 //! Divides a relay's inbound window among the relays of one other site, the sources.
 //!
-//! With relay subsets, a rank pair has only two sources and two destinations. Equal parts would limit it to a rate that
+//! With relay subsets, a rank pair has at most three sources and three destinations. Equal parts would limit it to a rate that
 //! falls with the number of sources, even on an idle link (journal/bug-busy-pair-limited-by-idle-relays.md).
 
 use std::time::Duration;

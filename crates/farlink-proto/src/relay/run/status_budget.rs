@@ -72,7 +72,6 @@ impl StatusBudget {
 
 /// Returns the time between two pushes of one kind to `rank_count` ranks. It is longer if they get them from many relays.
 pub(super) fn compute_push_spacing(context: &Context, rank_count: usize) -> Duration {
-    let relay_count = context.job.sites[context.site].relays.len();
-    let relays_per_rank = if context.job.has_relay_subsets(context.site) { 2 } else { relay_count.max(2) };
+    let relays_per_rank = context.job.count_relays_per_rank(context.site).max(2);
     PUSH_SPACING * (rank_count * relays_per_rank) as u32
 }
