@@ -93,7 +93,9 @@ impl GrantScheduler {
 
     /// Returns the rank that gets the next grant, and the length of that grant, which is at most `length`.
     ///
-    /// A rank holds at most an equal part of `target`, or two grants, so one that is descheduled delays no other.
+    /// A rank holds at most an equal part of `target`, or two grants, so one that is descheduled delays no other. The rank
+    /// with the largest backlog may hold half of `target`: its rate is what it holds divided by its delay, so on a busy
+    /// node it would otherwise keep most of its backlog until all others have finished (journal/long-tail.md).
     pub fn select_rank(&mut self, length: u64, target: u64) -> Option<(u32, u64)> {
         if self.urgent_length < length
             && let Some(rank) = self.take_urgent_rank()
@@ -105,7 +107,9 @@ impl GrantScheduler {
         let limit = (target / self.demands.len().max(1) as u64).max(2 * length);
         let is_eligible = |demand: &Demand| demand.get_remainder() > 0 && demand.granted < limit;
         let rank = if self.prefers_largest {
-            self.by_size.iter().rev().map(|(_, rank)| *rank).find(|rank| is_eligible(&self.demands[rank]))?
+            let mut ranks = self.by_size.iter().rev().map(|(_, rank)| *rank).peekable();
+            let largest = ranks.next_if(|rank| self.demands[rank].granted + length <= target / 2);
+            largest.or_else(|| ranks.find(|rank| is_eligible(&self.demands[rank])))?
         } else {
             let mut rotation = self.demands.range(self.cursor..).chain(self.demands.range(..self.cursor));
             let (rank, _) = rotation.find(|(_, demand)| is_eligible(demand))?;
@@ -147,6 +151,15 @@ mod tests {
 
     #[test]
     fn rank_that_finishes_no_grant_holds_only_its_part() {
-        assert_eq!(list_grants(9), [0, 1, 1, 1, 2, 0]);
+        assert_eq!(list_grants(7), [0, 1, 1, 1, 2, 0]);
+    }
+
+    #[test]
+    fn only_the_largest_backlog_holds_half_of_the_target() {
+        let mut scheduler = GrantScheduler::default();
+        (0..20).for_each(|rank| scheduler.set_demand(rank, Demand { backlog: 100 << rank, granted: 0 }));
+        while scheduler.select_rank(1, 30).is_some() {}
+        let granted = Vec::from_iter(scheduler.demands.values().map(|demand| demand.granted));
+        assert_eq!((&granted[..19], granted[19]), (&[2; 19][..], 15));
     }
 }
