@@ -135,7 +135,8 @@ impl Links {
         let mut end_time = now;
         for id in self.iter_machines(hosts) {
             let Some((machine, queue_end)) = self.machine_queues.get_mut(&id) else { continue };
-            *queue_end = now.max(*queue_end) + Duration::from_nanos(bit_count * 1_000_000_000 / machine.bits_per_second);
+            *queue_end =
+                now.max(*queue_end) + Duration::from_nanos(bit_count * 1_000_000_000 / machine.bits_per_second);
             end_time = end_time.max(*queue_end + machine.delay);
         }
         end_time
@@ -264,7 +265,8 @@ impl Links {
                 && !self.lans.exceeds_mtu(source, destination, packet_size);
             let bit_count = 8 * (length + packet_count * PACKET_OVERHEAD_BYTES as usize) as u64;
             return Transmission {
-                arrival_time: has_passed.then(|| self.pass_machines(now, [source, destination], bit_count) + self.lan_delay),
+                arrival_time: has_passed
+                    .then(|| self.pass_machines(now, [source, destination], bit_count) + self.lan_delay),
                 ..Transmission::default()
             };
         };

@@ -1,0 +1,68 @@
+//! What keeps the busiest pairs of an exchange from finishing long after the others.
+
+mod seeds;
+
+use std::time::Duration;
+
+use farlink_scenario::{Report, Scenario};
+use farlink_sim::{Machine, Machines, Serialization, simulate_on_machines};
+
+use self::seeds::{run_seeds, simulate_text};
+
+/// The busiest pair has a fifth of the bytes, and its sender answers a grant after 80 ms.
+#[test]
+fn busy_rank_on_a_slow_node_finishes_with_the_others() {
+    let text = r#"compression = false
+        site = [{ name = "ocean", ranks = 128, start_delay = "4s" }, { name = "atmosphere", ranks = 8 }]
+        link = { rate = "1 Gbps" }
+        workload = { exchanges = 1, bytes = "400 MB", return_bytes = 0, pairs = 64, shape = "zipf", control_messages = 0 }"#;
+    run_seeds(2, |seed| {
+        let scenario = Scenario { seed, ..Scenario::parse(text).unwrap() };
+        let busy_rank = scenario.create_plan().unwrap().get_messages()[0].source;
+        let create_node = |rank| Machine {
+            bits_per_second: 100_000_000_000,
+            delay: Duration::from_millis(if rank == busy_rank { 40 } else { 0 }),
+        };
+        let machines = Machines { nodes: (0..128).map(create_node).collect(), ..Machines::default() };
+        let report = simulate_on_machines(&scenario, &machines, Serialization::CorruptedFrames).unwrap();
+        assert_eq!(report.check.find_first_violation(), None, "seed {seed}");
+        let exchange = &report.measurements.exchanges[0];
+        let floor_ratio = exchange.duration.unwrap().div_duration_f64(exchange.floor);
+        assert!(floor_ratio < 1.12, "seed {seed}: {floor_ratio}");
+    });
+}
+
+/// Simulates two sites with eight relays each.
+fn simulate_subsets(seed: u64, pair_count: u32, faults: &str) -> Report {
+    let text = format!(
+        r#"attachment = "shared"
+        site = [
+            {{ name = "ocean", ranks = 64, relays = 8, ranks_per_node = 8 }},
+            {{ name = "atmosphere", ranks = 64, relays = 8, ranks_per_node = 8 }},
+        ]
+        link = {{ rate = "400 Mbps" }}
+        workload = {{ exchanges = 1, bytes = "60 MB", return_bytes = 0, pairs = {pair_count}, control_messages = 20 }}
+        fault = [{faults}]"#
+    );
+    simulate_text(seed, &text)
+}
+
+#[test]
+fn pair_sends_through_three_of_eight_relays() {
+    run_seeds(2, |seed| {
+        let relays = simulate_subsets(seed, 1, "").measurements.relays;
+        let byte_counts = Vec::from_iter(relays.iter().map(|relay| relay.samples.last().unwrap().forwarded_bytes));
+        assert_eq!(byte_counts.iter().filter(|count| **count > 1_000_000).count(), 3, "seed {seed}: {byte_counts:?}");
+    });
+}
+
+/// The first ranks of each site use its relays 1 to 3.
+#[test]
+fn ranks_survive_the_loss_of_all_three_gateways_of_their_subset() {
+    let kill_gateway = |name| format!(r#"{{ action = "kill", gateway = "{name}", exchange = 1, progress = 0.4 }},"#);
+    let faults = ["ocean-1", "ocean-2", "ocean-3", "atmosphere-1", "atmosphere-2", "atmosphere-3"].map(kill_gateway);
+    run_seeds(4, |seed| {
+        let report = simulate_subsets(seed, 256, &faults.concat());
+        assert!(report.measurements.counters["rank.resent_bytes"] > 0, "seed {seed}: the faults missed the exchange");
+    });
+}
