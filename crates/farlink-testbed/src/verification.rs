@@ -110,9 +110,10 @@ fn list_statistics_names(directory: &Path) -> io::Result<BTreeSet<String>> {
 /// Returns whether any line of the file at `path` is a relay's sample. The file may be another tool's, in any encoding.
 fn has_relay_sample(path: &Path) -> anyhow::Result<bool> {
     let bytes = fs::read(path).with_context(|| format!("cannot read {}", path.display()))?;
-    // A damaged sample counts too, so that its file is refused.
+    // A damaged sample counts too, so that its file is refused. So do the zeros that a power loss can leave of a file.
+    let is_zeroed = !bytes.is_empty() && bytes.iter().all(|byte| *byte == 0);
     let has_key = |key: &[u8]| bytes.windows(key.len()).any(|window| window == key);
-    Ok(has_key(b"\"monotonic_nanoseconds\":") || has_key(b"\"peak_held_bytes\":"))
+    Ok(is_zeroed || has_key(b"\"monotonic_nanoseconds\":") || has_key(b"\"peak_held_bytes\":"))
 }
 
 /// Returns whether a rank called finalize, or failed to join.
@@ -159,12 +160,12 @@ fn read_incarnations(path: &Path) -> io::Result<Vec<Vec<Sample>>> {
     Ok(samples.chunk_by(|first, second| first.process_id == second.process_id).map(move_to_epoch).collect())
 }
 
-/// Parses one sample a line. Only a last line without its newline may be incomplete, as after a kill or a power loss.
+/// Parses one sample a line. Only a last line without its newline may be a prefix of one, as after a kill.
 /// Any other invalid line is an error, because it may have held the peak.
 fn parse_samples(text: &str) -> io::Result<Vec<Sample>> {
     let parse_line = |(line_number, line): (u64, &str)| match serde_json::from_str(line) {
         Ok(sample) => Some(Ok(sample)),
-        Err(_) if !line.ends_with('\n') || line.trim().is_empty() => None,
+        Err(error) if error.is_eof() && line.starts_with('{') && !line.ends_with('\n') => None,
         Err(_) => {
             let message =
                 format!("line {line_number} is no complete sample; remove it to check only the other samples");

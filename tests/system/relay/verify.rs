@@ -197,6 +197,39 @@ fn verify_skips_a_truncated_sample_only_in_the_last_line() {
     }
 }
 
+#[test]
+fn verify_refuses_inputs_that_are_zeroed_or_lack_their_newlines() {
+    let deployment = create_deployment("survives", 1);
+    let get_path = |name: &str| deployment.directory.path().join("run").join(name);
+    let _relays = deployment.start_relays();
+    assert_eq!(list_exit_codes(start_ranks(&deployment)), [Some(0); 4]);
+    let (sample, zeros) = (create_sample().to_string(), "\0".repeat(4096));
+    for name in ["ocean-1.jsonl", "gateway.jsonl"] {
+        for (contents, line_number) in [
+            (zeros.clone(), 1),
+            (sample.repeat(3), 1),
+            (format!("{sample}\r{sample}\r"), 1),
+            (format!("{sample}\n{zeros}"), 2),
+            (format!("{sample}\n{}{zeros}", &sample[..40]), 2),
+            (format!("{sample}\n    \n{sample}\n"), 2),
+            (format!("{sample}\n    "), 2),
+        ] {
+            fs::write(get_path(name), contents).unwrap();
+            let expected = format!("{name}: line {line_number} is no complete sample");
+            assert_contains(&verify_run(&deployment, "", 1), &expected);
+        }
+        fs::remove_file(get_path(name)).unwrap();
+    }
+    verify_run(&deployment, "", 0);
+    assert_contains(&verify_run(&deployment, &zeros, 2), "faults.toml");
+
+    let history = fs::read(get_path("rank-1.history")).unwrap();
+    for kept_length in [0, history.len()] {
+        fs::write(get_path("rank-1.history"), [&history[..kept_length], zeros.as_bytes()].concat()).unwrap();
+        assert_contains(&verify_run(&deployment, "", 2), "rank-1.history");
+    }
+}
+
 fn create_sample() -> serde_json::Value {
     serde_json::json!(farlink_relay::Sample { monotonic_nanoseconds: 1, resident_bytes: 1000, ..Default::default() })
 }
