@@ -59,6 +59,23 @@ which left the default untested, and hid that the checker called the new failure
 The checker's first rule for that accepted any earlier kill. It now also requires no label, no commit at either site, and a join that began no more than 3 s after the failure.
 Counting every commit was too strict in 1 of 2,500 seeds: a process restarted after a run is a new submission, so only a commit during its join counts.
 
+### Why no default can replace a label
+
+`known_issue_unlabelled_submissions_of_different_segments_form_a_run` has the ocean fail at its start while the atmosphere is queued, and then take segment 2. In the harmless execution, the ocean's script reads
+its restart files, and repeats segment 1. The command lines, the variables, the order and times of all processes and every frame up to the join are equal: only the model's own files differ.
+The manual promises that the second joins, so any rule either keeps the bug or breaks that promise.
+
+| Default | The correct job that it refuses |
+| --- | --- |
+| Count each site's submissions, and join only equal counts | Any resubmission after a mistake at one site, and every later run. A restart of the relays also loses the counts |
+| A failed start also fails the other sites' next submission | The same, after that submission's time in the queue; and the two sites then fail each other in turn unless the relays remember all of it |
+| Refuse a successor that Slurm had queued before the failure | A chain whose jobs find their segment from the restart files. It also misses a script that submits its successor when it ends |
+| The index of a job array as the label | Arrays with different ranges, an array at only one site, or tasks that take their segment from a file |
+| A digest of the command line or the inputs | Every coupled job, since the sites run different models |
+| Require a label | Every single run. A constant label in the script would then restore the bug |
+
+These were rejected by argument. `launch` has no such case, because it chooses the segment itself.
+
 ## `status`
 
 - The stale success after a failed start was the relay's report cache, which was up to 200 ms old. A status request now refreshes it after any launch or exit:

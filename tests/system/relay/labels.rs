@@ -153,6 +153,23 @@ fn failed_start_fails_the_site_that_was_launched_before_it() {
     ocean.wait_for_exit(true);
 }
 
+/// Correct: no run forms. Each submission takes the next segment of its site's chain, and the ocean's first fails while
+/// the atmosphere is queued. Farlink observes the same if the ocean's second submission repeats segment 1.
+#[test]
+fn known_issue_unlabelled_submissions_of_different_segments_form_a_run() {
+    let deployment = Deployment::new([1, 1], [1, 1]);
+    let _relays = deployment.start_relays();
+    let script = format!(
+        r#"echo >> "$FARLINK_SITE.chain"; echo "segment $(wc -l < "$FARLINK_SITE.chain")" >&2; [ -e input ] || exit 3; {SHORT_RUN}"#
+    );
+    assert_contains(&Submission::start(&deployment, 0, None, &script).wait_for_exit(false), "segment 1");
+    fs::write(deployment.directory.path().join("input"), "").unwrap();
+    let ocean = Submission::start(&deployment, 0, None, &script);
+    wait_until(|| deployment.get_status(1).startup.started.contains(0));
+    assert_contains(&Submission::start(&deployment, 1, None, &script).wait_for_exit(true), "segment 1");
+    assert_contains(&ocean.wait_for_exit(true), "segment 2");
+}
+
 #[test]
 fn script_that_repeats_its_program_after_a_failed_start_joins() {
     let deployment = Deployment::new([1, 1], [1, 1]);
