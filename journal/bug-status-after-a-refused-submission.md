@@ -19,8 +19,10 @@ At first that lasted for good where all runs have names, which a second independ
 **A submission that reaches no relay** leaves nothing that a relay could show. The first line now names the label, the start and the end of the run that it describes, and says so. The exit
 status stays 0, which scripts use to test idle relays; only a new `--label` gives 1.
 
-**Open,** from that second test, with no fix attempted: `launch` sends no notice of another secret, and its other job file gives only `DEGRADED`, as does an `exec` of another release. A restarted relay has no slot
-for the notice, while the other site's relays still answer with the success. All four exit with 0.
+That second test also found that `launch` sent no notice of another secret, and that its other job file gave only `DEGRADED`. A `launch` that every relay refuses now reports a failed start, as `exec` does
+(`refused_launch_replaces_the_previous_success`).
+
+**Open,** with no fix attempted: an `exec` of another release gives only `DEGRADED`. A restarted relay has no slot for the notice, while the other site's relays still answer with the success. Both exit with 0.
 
 **Cost.** None measured.
 

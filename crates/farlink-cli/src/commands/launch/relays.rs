@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use farlink_config::{Job, Secret, format_duration};
 use farlink_net::OperatorClient;
-use farlink_proto::{CampaignRequest, CampaignView, ConnectError, Network, OperatorRequest};
+use farlink_proto::{CampaignRequest, CampaignView, ConnectError, Launch, Network, OperatorRequest};
 
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(2);
 /// An agreement takes three exchanges between the sites, and each waits for up to one interval.
@@ -24,6 +24,7 @@ struct RelayState {
 
 pub struct RelayClients {
     job: Arc<Job>,
+    secret: Secret,
     first_relay: usize,
     senders: Vec<Sender<(CampaignRequest, Duration)>>,
     last_request: Option<(CampaignRequest, Duration)>,
@@ -55,6 +56,7 @@ impl RelayClients {
         };
         Ok(Self {
             job: job.clone(),
+            secret: secret.clone(),
             first_relay: relays.start,
             senders: relays.clone().map(start_thread).collect::<io::Result<_>>()?,
             last_request: None,
@@ -88,12 +90,22 @@ impl RelayClients {
         views
     }
 
-    /// Returns an error if every relay has refused this process for its secret, job file or version.
+    /// Returns an error if every relay has refused this process for its secret, job file or version. It then reports a
+    /// failed start as `farlink exec` does, so that `farlink status` no longer shows the previous run.
     pub fn check_configuration(&self) -> anyhow::Result<()> {
         let errors = self.states.iter().map(|state| state.error.as_ref().filter(|error| error.is_misconfiguration()));
         match errors.collect::<Option<Vec<_>>>().as_deref() {
             Some([error, ..]) => {
-                anyhow::bail!("every relay of the site refuses this launch: {}", error.describe_error(&self.job))
+                let message =
+                    format!("every relay of the site refuses this launch: {}", error.describe_error(&self.job));
+                let launch = Launch { id: rand::random(), submission: None, label: None, age: Duration::ZERO };
+                let request =
+                    OperatorRequest::ReportInvalidLaunch { status: format!("exit status: 1; {message}"), launch };
+                let client = OperatorClient::new(&self.job, &self.secret, REQUEST_TIMEOUT);
+                for relay in self.first_relay..self.first_relay + self.states.len() {
+                    client.send_report(relay, Network::Lan, request.clone());
+                }
+                anyhow::bail!(message)
             }
             _ => Ok(()),
         }
