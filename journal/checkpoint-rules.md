@@ -68,11 +68,14 @@ therefore begins with the second listing.
 ## What listings of numbers cannot decide
 
 In each row, two executions give `launch` the same listings, locks and run logs. One needs the checkpoint kept, and the other needs it refused, so no rule serves both.
+[Partial files](bug-partial-files-without-a-discard.md) and [ranks without a visible lock](bug-late-writer-without-a-visible-lock.md) were in this table, until `launch` skipped the doubtful checkpoint.
 
-| Harmless execution | Harmful execution | What the user can do |
-| --- | --- | --- |
-| Without a discard command, attempt 2 completes checkpoint 40 and then fails | Attempts 1 and 2 each write half of its files | Give `--discard-checkpoints` |
-| A paused rank returns, and ends | It returns, and overwrites two checkpoints first, or its lock was invisible | Write into a directory of each attempt, as the example does |
-| A new campaign starts from supplied checkpoints | Every record was lost beside a leftover | Keep the records with the checkpoints. A later checkpoint that some site lacks now stops the adoption |
+| Harmless execution | Harmful execution | The rule that was built, and removed | What the user can do |
+| --- | --- | --- | --- |
+| Attempt 2 completes its first checkpoint at every site, and then fails | One site's file is attempt 1's, which the listing and the discard command did not see for a whole interval | Skip the first new checkpoint after every failure, also with a discard command. It fixed the scripted case, but destroyed a matching checkpoint in 61 of 300 simulated campaigns with correct or briefly wrong listings, against none. A longer delay hides two checkpoints, and defeats it too | List the files from a node that sees them within a minute |
+| A new campaign starts from supplied checkpoints | Every record was lost, and the sites have one number from two attempts | Stop with status 6 if no site has a record and the start is not 0. That refused every campaign from a supplied checkpoint, and the manual's remedy for one lost record: four tests of documented use failed | Keep the records with the checkpoints. With a discard command, one number has two writers only after a late write |
+
+A stop in the first row would end any campaign with two failures in adjacent intervals. In the second, a confirming option would stay in the job script, and a stop that a second launch passes proves nothing.
+Removing the records is also the documented way to start a campaign, so no other trace of them, such as the relays' last label, can count as evidence.
 
 Each would be decided by a listing that names the writer of each checkpoint, or a digest of its files. That is a new interface, which restart files of real models do not support without a wrapper.

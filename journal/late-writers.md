@@ -39,8 +39,13 @@ The first rule accepted a checkpoint after any earlier new one. A change of the 
 of two earlier attempts, one at each site, then wrote 15. That seemed to be the attempt's second checkpoint. Hence the count for each site, and a scripted test.
 With that count, one seed stopped for good: a site that had missed an attempt's start applied its old rule to that attempt's start checkpoint, and the other sites had already marked the earlier ones as unusable. Such a rule is now ignored.
 
+## When the end of a lock proves nothing
+
+The absence of a lock first counted as the end of a rank. It [does so now only on evidence](bug-late-writer-without-a-visible-lock.md), and a new launch no longer ends the rule.
+
 ## The rule of `launch`
 
-A rank on a paused or cut-off node gets no SIGKILL, and may write one more checkpoint over that of a later attempt. So after a rank was silent, or if a process of
-the last attempt still exists, `launch` warns, and no restart uses the first common checkpoint after the newest one of any site. The second one ends that rule, or a later one if every site has such ranks, as does a new
-launch that finds no such process. So does [a successful attempt](bug-discard-after-a-silent-rank.md), for the checkpoints that it wrote while no such process existed. `launch` finds them by a lock on the `secret_file`, which each rank and its children inherit.
+A rank on a paused or cut-off node gets no SIGKILL, and may write one more checkpoint over that of a later attempt. So unless the ranks of a failed attempt have provably ended,
+`launch` warns, and no restart uses the first common checkpoint after the newest one of any site. The second one ends that rule, or a later one if every site has such ranks.
+[A successful attempt](bug-discard-after-a-silent-rank.md) is exempt, for the checkpoints that it wrote while no process of an earlier one was visible; the rule then applies to the next attempt.
+`launch` finds such processes by a lock on the `secret_file`, which each rank and its children inherit. A rollback ends the rule if no such lock remains.

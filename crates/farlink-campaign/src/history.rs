@@ -90,6 +90,27 @@ pub(crate) struct Evidence {
     pub quiet_duration: Duration,
 }
 
+/// What shows that the ranks of a site's last attempt write no further checkpoint.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub(crate) enum EndEvidence {
+    /// The end of their locks. Release be13269d has assumed that.
+    #[default]
+    Locks,
+    /// The same, but a rank of another site was silent, whose launcher may not know that.
+    LocksOfThisSite,
+    /// They have never joined.
+    NoJoin,
+    /// Nothing: the launcher has not seen the lock of some rank, or the file system may drop that of a silent node.
+    Absent,
+}
+
+impl EndEvidence {
+    fn is_default(&self) -> bool {
+        *self == Self::default()
+    }
+}
+
 /// The part of a [`History`] that release be13269d lacks. A record has it beside the rest, so that release can read the record.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Observations {
@@ -104,6 +125,8 @@ pub struct Observations {
     pub(crate) min_interval: Option<Duration>,
     /// The most checkpoints by which the site's listing has been behind another site's, and has caught up.
     pub(crate) max_lag_count: usize,
+    #[serde(default, skip_serializing_if = "EndEvidence::is_default")]
+    pub(crate) end_evidence: EndEvidence,
 }
 
 /// The checkpoints that a site has listed, with their origins. The default value is that of a new campaign.
@@ -130,12 +153,11 @@ pub struct History {
 pub(crate) enum EarlierRanks {
     /// Those of the last attempt may still run.
     MayRun,
-    /// Those of the last attempt have ended at this site, and may still run at another, whose launcher may not know that.
-    MayRunElsewhere,
-    /// Those of the last attempt have ended, and those of earlier ones may still run.
+    /// Those of the last attempt have ended at this site. But they may still run at another, whose launcher may not know
+    /// that, or they may have left files that no listing shows and no command discards.
+    MayHaveLeftFiles,
+    /// Those of the last attempt have ended, and have left nothing.
     LastEnded,
-    /// All have ended.
-    AllEnded,
 }
 
 impl History {
@@ -208,12 +230,13 @@ impl History {
     }
 
     /// Records that `attempt` starts while the site may have the `checkpoints`, and no others after that of `attempt`.
+    /// `is_locked` is whether an earlier attempt still holds a lock.
     pub(crate) fn begin_attempt(
         &mut self,
         attempt: Attempt,
         selection: &Selection,
         checkpoints: &BTreeSet<u64>,
-        earlier_ranks: EarlierRanks,
+        (earlier_ranks, is_locked): (EarlierRanks, bool),
     ) {
         // An earlier checkpoint that is no longer listed may return from an archive.
         let earlier = self.iter_checkpoints().filter(|checkpoint| *checkpoint <= attempt.checkpoint);
@@ -222,7 +245,9 @@ impl History {
             (checkpoint, if is_usable { self.find_origin(checkpoint) } else { Origin::Ambiguous })
         };
         let origins = earlier.chain(checkpoints.iter().copied()).map(find_entry).collect();
-        self.update_late_writer(attempt, selection.newest_checkpoint, earlier_ranks);
+        // Its limit would make every checkpoint unusable that the user has gone back from.
+        self.late_writer.take_if(|_| selection.is_rollback && !is_locked);
+        self.update_late_writer(selection, earlier_ranks);
         *self = Self {
             last_attempt: Some(attempt),
             protected_checkpoint: attempt.checkpoint,
@@ -232,6 +257,7 @@ impl History {
                 campaign_id: selection.campaign_id.or(Some(attempt.id)),
                 evidence: Evidence::default(),
                 is_sealed: false,
+                end_evidence: EndEvidence::Absent,
                 resubmission_count: if attempt.checkpoint == self.get_start_checkpoint() {
                     self.observations.resubmission_count
                 } else {
@@ -242,11 +268,16 @@ impl History {
         };
     }
 
-    fn update_late_writer(&mut self, attempt: Attempt, newest_checkpoint: u64, earlier_ranks: EarlierRanks) {
-        self.late_writer.take_if(|(writer, _)| {
-            earlier_ranks == EarlierRanks::AllEnded || attempt.checkpoint > writer.newest_checkpoint
-        });
-        let may_run = matches!(earlier_ranks, EarlierRanks::MayRun | EarlierRanks::MayRunElsewhere);
+    /// A late writer ends only when an attempt has passed it. The end of its lock may be an eviction.
+    fn update_late_writer(&mut self, selection: &Selection, earlier_ranks: EarlierRanks) {
+        let Selection { checkpoint, newest_checkpoint, .. } = *selection;
+        let earlier = self.late_writer.take_if(|(writer, _)| checkpoint > writer.newest_checkpoint);
+        if let Some(((_, attempts), last_attempt)) = earlier.zip(self.last_attempt)
+            && selection.may_precede_late_write
+        {
+            self.late_writer = Some((LateWriter { attempt_number: last_attempt.number, newest_checkpoint }, attempts));
+        }
+        let may_run = earlier_ranks != EarlierRanks::LastEnded;
         if let Some(last_attempt) = self.last_attempt.filter(|_| may_run) {
             let new_writer = LateWriter { attempt_number: last_attempt.number, newest_checkpoint };
             let (writer, attempts) = self.late_writer.get_or_insert((new_writer, Vec::new()));

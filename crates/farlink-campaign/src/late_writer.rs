@@ -2,6 +2,9 @@
 //!
 //! Such a rank gets no further message, so it cannot pass the first common checkpoint after the newest that any site has
 //! listed. The number of that checkpoint is unknown until a later attempt has passed it. See `journal/late-writers.md`.
+//!
+//! The files that a failed attempt has left of an incomplete checkpoint have the same limit, and the same effect on a
+//! later attempt that fails during that checkpoint. So without a discard command, each failed attempt counts as one.
 
 use serde::{Deserialize, Serialize};
 

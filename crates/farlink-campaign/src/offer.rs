@@ -110,10 +110,14 @@ impl Proposal {
         let is_premature = !selection.as_ref().is_ok_and(|selection| selection.are_listings_consistent)
             && !offers.iter().all(|offer| offer.is_final);
         let decision = selection.and_then(|selection @ Selection { checkpoint, .. }| {
-            let mut limits =
-                [&offers[own_site]].into_iter().chain(offers).flat_map(|offer| &offer.exhausted_checkpoint);
-            match limits.find(|(exhausted, _)| checkpoint <= *exhausted) {
-                Some((_, outcome)) => Err(outcome.clone()),
+            let find_exhaustion = |offer: &&Offer| {
+                let (exhausted, outcome) = offer.exhausted_checkpoint.as_ref()?;
+                // `--max-attempts` bounds the attempts that reach only unusable checkpoints. Nothing would bound such launches.
+                let progress = if offer.started_count > 0 { selection.reached_checkpoint } else { checkpoint };
+                (progress <= *exhausted).then(|| outcome.clone())
+            };
+            match [&offers[own_site]].into_iter().chain(offers).find_map(find_exhaustion) {
+                Some(outcome) => Err(outcome),
                 None => Ok((Attempt { number: last_number.saturating_add(1), id, checkpoint }, selection)),
             }
         });

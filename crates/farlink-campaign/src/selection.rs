@@ -26,6 +26,12 @@ pub(crate) struct Selection {
     pub unusable_checkpoints: BTreeSet<u64>,
     /// The greatest checkpoint that an attempt has written at any site, or `checkpoint`.
     pub newest_checkpoint: u64,
+    /// The greatest checkpoint that all sites list from one attempt, also if a late writer makes it unusable.
+    pub reached_checkpoint: u64,
+    /// Whether only the success of its attempt makes `checkpoint` usable. A late writer's may then still follow.
+    pub may_precede_late_write: bool,
+    /// Whether the user has removed later checkpoints at every site.
+    pub is_rollback: bool,
     /// Whether no listing lacks a later checkpoint that a record, another listing or a signal leads to expect.
     pub are_listings_consistent: bool,
     /// Describes the later checkpoints that the attempt gives up.
@@ -42,6 +48,9 @@ struct Survey<'a> {
     /// The same, with what its record has.
     known: Vec<CheckpointSet>,
     unusable_checkpoints: BTreeSet<u64>,
+    /// What all sites list from one attempt, and the part of that which has not passed every late writer.
+    matching: CheckpointSet,
+    unpassed: CheckpointSet,
 }
 
 /// `offers` is indexed like `job.sites`.
@@ -96,7 +105,14 @@ impl<'a> Survey<'a> {
         let mark_sets = |sets: Vec<CheckpointSet>| {
             Vec::from_iter(sets.into_iter().map(|set| set.into_iter().map(mark_entry).collect()))
         };
-        Self { job, offers, inventories, listed: mark_sets(listed), known: mark_sets(known), unusable_checkpoints }
+        let matching = CheckpointSet::from_iter(iter_later(&intersect_sets(&listed), 0).copied());
+        let is_unpassed = |entry: &(u64, Origin)| {
+            let mut writers = offers.iter().flat_map(|offer| offer.late_writer);
+            writers.any(|writer| writer.may_write(*entry, &common, late_attempt_count))
+        };
+        let unpassed = matching.iter().copied().filter(is_unpassed).collect();
+        let (listed, known) = (mark_sets(listed), mark_sets(known));
+        Self { job, offers, inventories, listed, known, unusable_checkpoints, matching, unpassed }
     }
 
     fn find_campaign_id(&self) -> Option<u64> {
@@ -135,7 +151,7 @@ impl<'a> Survey<'a> {
 
     fn select_checkpoint(&self) -> Result<Selection, String> {
         let common = intersect_sets(&self.listed);
-        let &(checkpoint, _) = common
+        let start @ &(checkpoint, _) = common
             .iter()
             .rfind(|(_, origin)| *origin != Origin::Ambiguous)
             .ok_or("the sites have no common checkpoint")?;
@@ -189,6 +205,9 @@ impl<'a> Survey<'a> {
             campaign_id: self.find_campaign_id(),
             unusable_checkpoints: self.unusable_checkpoints.clone(),
             newest_checkpoint: written.map(|(number, _)| *number).fold(checkpoint, u64::max),
+            reached_checkpoint: self.matching.last().map_or(checkpoint, |(number, _)| *number),
+            may_precede_late_write: self.unpassed.contains(start),
+            is_rollback,
             are_listings_consistent: !is_rollback
                 && self.listed.iter().all(|set| iter_later(set, checkpoint).next().is_none())
                 && !(0..self.offers.len()).any(|site| self.lacks_signal_checkpoint(site)),

@@ -67,6 +67,11 @@ impl HeardTimes {
         self.times.iter_overlapping(ranks).map(|(_, time)| time).max().filter(|time| *time > Time(0))
     }
 
+    /// Returns the time since which all of `ranks` have been heard, unless one never was.
+    pub fn find_earliest_time(&self, ranks: Range<u32>) -> Option<Time> {
+        self.times.iter_overlapping(ranks).map(|(_, time)| time).min().filter(|time| *time > Time(0))
+    }
+
     /// Returns the approximate length of [`encode_frame`](Self::encode_frame), unless a status has the exact times.
     pub fn estimate_frame_length(&self) -> Option<usize> {
         let entry_count = self.times.count_entries();

@@ -439,6 +439,21 @@ notices_pass_through_a_sibling_of_a_relay_without_a_link() {
   wait_for_output 'cannot reach relay ocean-2' cat ocean.log
 }
 
+refused_launch_replaces_the_previous_success() {
+  mkdir other
+  farlink init --config other/job.toml --site ocean:2:127.0.0.1,127.0.0.3 --site atmosphere:2:127.0.0.2
+  sed -e '1i failure_timeout = "77s"' -e '/^failure_timeout/d' job.toml > changed.toml
+  local config
+  for config in other/job.toml changed.toml; do
+    start_launches -- ./finalize_ranks
+    expect_outcomes 0 '"outcome":"finished"'
+    wait_for_output '^HEALTHY: finished' farlink status
+    expect_status 1 farlink launch --config $config --site ocean -- true
+    expect_status 1 farlink status
+    expect_output '^FAILED'
+  done
+}
+
 bad_usage_is_refused() {
   expect_status 2 farlink launch --site ocean --record missing/record -- true
   expect_output 'choose another file with --record'

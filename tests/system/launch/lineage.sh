@@ -58,6 +58,16 @@ partial_files_and_unequal_intervals_never_mix_attempts() {
   wait_for_output 'these are given up: .*site "atmosphere" has 110 .from attempt 1' cat ocean.log
 }
 
+# Each of two attempts writes one of the two files of checkpoint 20 at both sites.
+partial_files_without_a_discard_command_never_mix_attempts() {
+  echo 20 kill | tee fault-1-{ocean,atmosphere}-1 fault-2-{ocean,atmosphere}-0
+  create_checkpoint_scripts
+  start_launches --list-checkpoints ./list -- sh -c './run_ranks farlink exec -- ./lineage_model 30 10 >&2'
+  expect_outcomes 0 '"attempt":3,'
+  expect_lineage '0 10 10'
+  wait_for_output 'which only --discard-checkpoints removes' cat ocean.log
+}
+
 # A process of the ocean's attempt 1 replaces checkpoint 120 after attempt 2 has written it.
 late_writer_beside_a_shorter_interval_is_not_read() {
   echo 65 kill > fault-1-atmosphere-1
@@ -71,15 +81,43 @@ exec "$@"
 END
   chmod +x leave_writer
   create_checkpoint_scripts
-  local options=(--list-checkpoints ./list --discard-checkpoints ./discard -- ./run_ranks farlink exec --)
-  start_launch ocean "${options[@]}" ./leave_writer ./lineage_model 130 60
-  start_launch atmosphere "${options[@]}" ./lineage_model 130 10
+  local options=(--list-checkpoints ./list --discard-checkpoints ./discard -- ./run_ranks farlink exec)
+  start_launch ocean "${options[@]}" "${ocean_options[@]}" -- ./leave_writer ./lineage_model 130 60
+  start_launch atmosphere "${options[@]}" -- ./lineage_model 130 10
   wait_for_output '^1$' pgrep --count --runstates T -x lineage_model
   echo > resume
   wait_for_output written cat late
   kill -KILL "$(pgrep --runstates T -x lineage_model)"
   expect_outcomes 0 '"attempt":3,'
   expect_lineage '0 60 60'
+}
+
+# The ocean's ranks lock a copy of the secret, as on a node with its own disk.
+late_writer_with_an_invisible_lock_is_not_read() {
+  mkdir node
+  cp job.toml job.secret node
+  local ocean_options=(--config node/job.toml)
+  late_writer_beside_a_shorter_interval_is_not_read
+  wait_for_output 'sees no lock of rank 0' cat ocean.log
+  expect_status 1 grep -E 'sees no lock|may still write' atmosphere.log
+}
+
+# The kill stands for the eviction of a silent node: its lock ends, and so does the attempt, long before rank_timeout.
+# The case itself then writes what that rank would. Attempt 2 is so slow that its first checkpoint looks like no leftover.
+late_writer_that_loses_its_lock_in_a_silence_is_not_read() {
+  local ocean_prefix='[ "$FARLINK_ATTEMPT" != 2 ] || sleep 13;'
+  echo 15 stop > fault-1-ocean-1
+  echo 25 stop > fault-2-atmosphere-1
+  start_lineage_launches 30 10
+  wait_for_output '^1$' pgrep --count --runstates T -x lineage_model
+  sleep 15
+  kill -KILL "$(pgrep --runstates T -x lineage_model)"
+  wait_for_output '^4$' grep -c '^2 ' starts
+  wait_for_output '^1$' pgrep --count --runstates T -x lineage_model
+  cp ocean/{1,2}0.1
+  kill -KILL "$(pgrep --runstates T -x lineage_model)"
+  expect_outcomes 0 '"attempt":3,'
+  expect_lineage '0 10 10'
 }
 
 # From the kill on, the ocean's listing fails once, and then ends at checkpoint 10 once.

@@ -8,11 +8,11 @@ use farlink_proto::Time;
 use super::attempt::AttemptState;
 use super::listings::{MIN_LISTING_INTERVAL, compute_leftover_window};
 use super::{Action, Launcher, Listing, Phase};
-use crate::history::EarlierRanks;
+use crate::history::{EarlierRanks, EndEvidence};
 use crate::offer::{Inventory, Offer, Proposal, describe_listing_error};
 use crate::peers::Peer;
 use crate::selection::Selection;
-use crate::{Attempt, Outcome, OutcomeKind};
+use crate::{Attempt, Observations, Outcome, OutcomeKind};
 
 /// An older listing is repeated before a proposal to other launchers: they may have been queued for hours.
 const LISTING_LIFETIME: Duration = Duration::from_secs(10);
@@ -64,23 +64,20 @@ pub(super) struct Preparation {
 impl Launcher {
     /// Handles the result of [`Action::FindRunningAttempts`].
     pub fn handle_running_attempts(&mut self, attempts: &[Attempt]) {
-        let is_silent = self.has_silent_rank();
         let preparation = match &mut self.phase {
             Phase::Preparing(preparation) => preparation,
             Phase::Attempting(state) => return state.silence.handle_running_attempts(attempts),
             _ => return,
         };
         let is_last_running = self.history.get_last_attempt().is_some_and(|attempt| attempts.contains(&attempt));
-        // A file system drops the locks of a silent node, which may still return. That doubt ends with the allocation:
-        // a model that writes one checkpoint in each would otherwise never progress.
-        let earlier_ranks = if is_last_running || is_silent {
-            EarlierRanks::MayRun
-        } else if !self.silent_ranks.is_empty() {
-            EarlierRanks::MayRunElsewhere
-        } else if attempts.is_empty() && self.started_count == 0 {
-            EarlierRanks::AllEnded
-        } else {
-            EarlierRanks::LastEnded
+        let Observations { end_evidence, evidence, .. } = self.history.observations;
+        let may_have_partial_files = !self.settings.can_discard && !evidence.has_succeeded;
+        let earlier_ranks = match end_evidence {
+            _ if is_last_running => EarlierRanks::MayRun,
+            EndEvidence::Absent => EarlierRanks::MayRun,
+            EndEvidence::LocksOfThisSite => EarlierRanks::MayHaveLeftFiles,
+            EndEvidence::Locks if may_have_partial_files => EarlierRanks::MayHaveLeftFiles,
+            EndEvidence::Locks | EndEvidence::NoJoin => EarlierRanks::LastEnded,
         };
         preparation.earlier_ranks = Some((earlier_ranks, !attempts.is_empty()));
         preparation.next_listing_time = Some(Time(0));
@@ -267,14 +264,14 @@ impl Launcher {
         let recorded = self.history.iter_checkpoints().filter(|_| self.started_count > 0);
         let may_exist = |checkpoint: &u64| !self.settings.can_discard || *checkpoint <= attempt.checkpoint;
         checkpoints.extend(listing.iter().copied().chain(recorded).filter(may_exist));
-        let attempt = *attempt;
+        let (attempt, reached_checkpoint) = (*attempt, selection.reached_checkpoint);
         let leftover_end_time = self.leftover_end_time.max(now + compute_leftover_window(&self.history.observations));
         self.status.newest_checkpoint = 0;
-        self.history.begin_attempt(attempt, selection, &checkpoints, earlier_ranks);
+        self.history.begin_attempt(attempt, selection, &checkpoints, (earlier_ranks, is_locked));
         // A late writer already makes the first new checkpoint unusable, and a second mark would cost the next one too.
         self.leftover_end_time = if self.history.has_late_writer() { now } else { leftover_end_time };
         (self.started_count, self.status.is_running, self.wait_start_time) = (self.started_count + 1, true, now);
-        self.phase = Phase::Attempting(Box::new(AttemptState::new(now, attempt, is_locked)));
+        self.phase = Phase::Attempting(Box::new(AttemptState::new(now, attempt, reached_checkpoint, is_locked)));
         self.actions.push_back(Action::StartAttempt(
             attempt,
             self.history.clone(),

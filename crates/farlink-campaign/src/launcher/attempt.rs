@@ -8,6 +8,7 @@ use farlink_proto::{RunLog, Time};
 use super::agreement::{Agreement, MAX_LISTING_TIMEOUT};
 use super::listings::{MIN_LISTING_INTERVAL, PaceMonitor};
 use super::silence::SilenceMonitor;
+use super::survivors::SurvivorMonitor;
 use super::{Action, CommandExit, DEADLINE_SIGNAL_ID, Launcher, OBSERVED_SIGNAL_ID, Phase};
 use crate::peers::{Peer, SILENCE_THRESHOLD};
 use crate::status::Report;
@@ -27,6 +28,8 @@ const MAX_BACKOFF: Duration = Duration::from_mins(5);
 
 pub(super) struct AttemptState {
     pub attempt: Attempt,
+    /// `Selection::reached_checkpoint` before the attempt.
+    reached_checkpoint: u64,
     pub start_time: Time,
     /// When the next [`Action::ListInterimCheckpoints`] is due. Absent while one is pending.
     pub next_listing_time: Option<Time>,
@@ -36,6 +39,7 @@ pub(super) struct AttemptState {
     pub is_unlocked: bool,
     /// The newest checkpoint of the second listing that has followed the end of those locks, and has preceded any signal.
     pub unlocked_checkpoint: Option<u64>,
+    pub survivors: SurvivorMonitor,
     pub pace: PaceMonitor,
     /// The checkpoint that is unusable because it was listed too soon.
     pub possible_leftover: Option<u64>,
@@ -73,14 +77,16 @@ pub(super) struct AttemptState {
 
 impl AttemptState {
     /// `is_locked` is whether an earlier attempt still holds a lock at this site.
-    pub fn new(now: Time, attempt: Attempt, is_locked: bool) -> Self {
+    pub fn new(now: Time, attempt: Attempt, reached_checkpoint: u64, is_locked: bool) -> Self {
         Self {
             attempt,
+            reached_checkpoint,
             start_time: now,
             next_listing_time: Some(now + MIN_LISTING_INTERVAL),
             was_locked: is_locked,
             is_unlocked: false,
             unlocked_checkpoint: (!is_locked).then_some(attempt.checkpoint),
+            survivors: SurvivorMonitor::default(),
             pace: PaceMonitor::default(),
             possible_leftover: None,
             has_joined: false,
@@ -108,7 +114,7 @@ impl AttemptState {
     }
 
     /// Returns whether no relay has reported how the attempt's run ended.
-    fn lacks_run_outcome(&self) -> bool {
+    pub fn lacks_run_outcome(&self) -> bool {
         !self.has_settled && self.run_failure.is_none()
     }
 
@@ -131,7 +137,7 @@ impl AttemptState {
     }
 
     pub fn record_run_log(&mut self, job: &Job, run_id: u64, run_log: &RunLog) {
-        self.has_joined = true;
+        (self.has_joined, self.survivors.has_never_joined) = (true, false);
         if !self.run_ids.contains(&run_id) {
             self.run_ids.push(run_id);
             self.has_settled = false;
@@ -254,6 +260,7 @@ impl Launcher {
     }
 
     pub(super) fn advance_attempt(&mut self, now: Time) {
+        self.record_end_evidence();
         if !self.status.is_running && self.await_silent_ranks(now) {
             return;
         }
@@ -269,11 +276,11 @@ impl Launcher {
                 let needs_evidence = *exit == CommandExit::Success && state.lacks_run_outcome();
                 if (self.stored_sequence > *sequence && !needs_evidence) || now - state.exit_time > CAUSE_TIMEOUT {
                     let report = self.create_report(now, state, exit);
-                    let has_succeeded = report.has_succeeded;
+                    let (has_succeeded, has_answer) = (report.has_succeeded, self.stored_sequence > *sequence);
                     self.status.report = Some(report);
                     self.ended_attempt = Some(state.attempt).filter(|_| !has_succeeded);
                     let Phase::Attempting(state) = &mut self.phase else { return };
-                    state.exit = None;
+                    (state.exit, state.survivors.has_never_joined) = (None, has_answer && !state.has_joined);
                     if has_succeeded {
                         // The last checkpoint may have been in progress when the lock ended, unless a later signal has asked for it.
                         let unlocked_checkpoint =
@@ -290,7 +297,7 @@ impl Launcher {
                     }
                 }
             }
-            None => self.conclude_attempt(now, state.attempt, state.has_joined, state.exit_time),
+            None => self.conclude_attempt(now),
         }
     }
 
@@ -394,8 +401,10 @@ impl Launcher {
         Report { attempt_id: state.attempt.id, has_succeeded, fault, observed_signal: state.observed_signal.clone() }
     }
 
-    /// Decides from the reports on `attempt` whether to stop, to restart or to wait.
-    fn conclude_attempt(&mut self, now: Time, attempt: Attempt, has_joined: bool, exit_time: Time) {
+    /// Decides from the reports on the attempt whether to stop, to restart or to wait.
+    fn conclude_attempt(&mut self, now: Time) {
+        let Phase::Attempting(state) = &self.phase else { return };
+        let AttemptState { attempt, reached_checkpoint, has_joined, exit_time, .. } = **state;
         let own_fault =
             self.status.report.as_ref().and_then(|report| Some((self.settings.site, report.fault.clone()?)));
         let find_fault =
@@ -438,9 +447,10 @@ impl Launcher {
             }
             Some(fault) => self.find_shared_stop().or_else(|| {
                 let earlier =
-                    self.repeated_failures.take().filter(|(checkpoint, ..)| attempt.checkpoint <= *checkpoint);
-                let count = earlier.map_or(0, |(_, count, _)| count) + 1;
-                self.repeated_failures = Some((attempt.checkpoint, count, fault.clone()));
+                    self.repeated_failures.take().filter(|(checkpoint, ..)| reached_checkpoint <= *checkpoint);
+                let (checkpoint, count) =
+                    earlier.map_or((reached_checkpoint, 1), |(checkpoint, count, _)| (checkpoint, count + 1));
+                self.repeated_failures = Some((checkpoint, count, fault.clone()));
                 let backoff = FIRST_BACKOFF.saturating_mul(BACKOFF_FACTOR.saturating_pow(count - 1)).min(MAX_BACKOFF);
                 let is_delayed = !has_joined && count < self.settings.max_repeated_failures;
                 let resume_time = if is_delayed { now + backoff } else { now };

@@ -4,6 +4,7 @@ mod agreement;
 mod attempt;
 mod listings;
 mod silence;
+mod survivors;
 
 use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
@@ -145,7 +146,7 @@ pub struct Launcher {
     ended_attempt: Option<Attempt>,
     /// The world ranks of this launcher's last attempt that were declared silent.
     silent_ranks: RankSet,
-    /// The checkpoint of the last failed attempt, the number of consecutive failures without a newer one, and the cause.
+    /// The greatest common checkpoint before a failed attempt, the number of consecutive failures without a newer one, and the cause.
     repeated_failures: Option<(u64, u32, Outcome)>,
     /// The first new checkpoint is a possible leftover if it is listed before this time.
     leftover_end_time: Time,
@@ -206,6 +207,10 @@ impl Launcher {
         let run_log = view.run.as_ref().filter(|(label, _)| *label == attempt_label).map(|(_, run_log)| run_log);
         let site_ranks = self.settings.job.sites[self.settings.site].ranks.clone().into();
         state.silence.record_view(now, view, run_log, &site_ranks);
+        // After the end of the run, ranks are silent because they have exited.
+        if run_log.is_some() && self.status.is_running && state.lacks_run_outcome() {
+            state.survivors.record_view(now, view);
+        }
         if let Some(run_log) = run_log {
             state.record_run_log(&self.settings.job, view.run_id, run_log);
             run_log.failures.iter().for_each(|failure| self.silent_ranks.insert_all(&find_silent_ranks(failure)));

@@ -18,7 +18,7 @@ impl World {
         }
     }
 
-    fn signal_run(&mut self, run: usize) {
+    pub fn signal_run(&mut self, run: usize) {
         self.runs[run].run_log.signals.extend((0..SITE_COUNT).map(|site| SignalRequest { id: 7, site, number: 12 }));
         self.expect_outcome(Signaled, "signal 12");
     }
@@ -231,7 +231,7 @@ fn record_of_release_be13269d_continues_and_protects_its_supplied_checkpoint() {
 
 impl World {
     /// Returns the checkpoint of the first site's attempt with `index`, and whether it has one writer at all sites.
-    fn inspect_start(&mut self, index: usize) -> (u64, bool) {
+    pub fn inspect_start(&mut self, index: usize) -> (u64, bool) {
         self.run_until(|world| world.processes.iter().any(|process| process.attempts.len() > index));
         let (_, attempt) = self.processes.iter().find_map(|process| process.attempts.get(index)).unwrap();
         let contents = Vec::from_iter(self.sites.iter().map(|site| site.disk[&attempt.checkpoint]));
@@ -239,14 +239,85 @@ impl World {
     }
 }
 
-/// Attempt 3 should start from 5. The listings are the same as if attempt 2 had completed checkpoint 10.
-#[test]
-fn known_issue_partial_files_without_a_discard_command_are_combined() {
-    let mut world = World::start_campaign(10, |world| world.sites[0].partial_files = Some(BTreeMap::new()));
+/// Returns a campaign without a discard command, whose first attempt has just failed during checkpoint 10 at every site.
+fn leave_partial_files(max_attempts: u32) -> World {
+    let mut world = World::start_campaign(10, |world| {
+        (world.sites[0].partial_files, world.sites[0].settings.max_attempts) = (Some(BTreeMap::new()), max_attempts)
+    });
     world.processes.iter_mut().for_each(|process| process.command.as_mut().unwrap().pending_checkpoint = None);
     (0..SITE_COUNT).for_each(|process| world.kill_ranks(process));
+    world
+}
+
+#[test]
+fn partial_files_without_a_discard_command_are_never_combined() {
+    let mut world = leave_partial_files(20);
     world.kill_during_checkpoint(1, 0, 10);
-    assert_eq!(world.inspect_start(2), (10, false));
+    assert_eq!(world.inspect_start(2), (5, true));
+
+    let mut world = leave_partial_files(1);
+    world.expect_outcome(SiteFailed { site: 0 }, "--max-attempts (1)");
+    world.sites[0].settings.max_attempts = 2;
+    world.submit_all_sites();
+    world.kill_during_checkpoint(1, SITE_COUNT, 10);
+    assert_eq!(world.inspect_start(1), (5, true));
+}
+
+#[test]
+fn partial_files_outlast_a_successful_attempt_that_ends_before_them() {
+    let mut world = leave_partial_files(20);
+    world.run_until(|world| world.runs.get(1).is_some_and(|run| run.step == 6));
+    world.signal_run(1);
+    world.submit_all_sites();
+    world.kill_during_checkpoint(2, SITE_COUNT, 10);
+    world.expect_outcome(Finished, "attempt 4");
+    assert_eq!(world.list_start_checkpoints(), [0, 5, 7, 7]);
+}
+
+#[test]
+fn second_checkpoint_of_an_attempt_passes_partial_files() {
+    let mut world = leave_partial_files(20);
+    world.run_until(|world| world.runs.get(1).is_some_and(|run| run.step == 19));
+    world.kill_ranks(1);
+    assert_eq!(world.inspect_start(2), (15, true));
+}
+
+#[test]
+fn failure_before_a_rollback_makes_only_the_first_new_checkpoint_unusable() {
+    let mut world = World::start_campaign(39, |world| world.sites[0].settings.max_attempts = 2);
+    world.kill_ranks(0);
+    world.run_until(|world| world.runs.len() == 2);
+    world.kill_ranks(0);
+    world.expect_outcome(SiteFailed { site: 0 }, "--max-attempts (2)");
+    world.sites.iter_mut().for_each(|site| site.disk.retain(|step, _| *step <= 10));
+    world.submit_all_sites();
+    world.run_until(|world| world.runs.get(2).is_some_and(|run| run.step == 24));
+    world.kill_ranks(SITE_COUNT);
+    world.expect_outcome(Finished, "attempt 4");
+    assert_eq!(world.list_start_checkpoints(), [0, 35, 10, 20]);
+}
+
+/// Attempt 3 should start from 5. The first site's ranks begin checkpoint 15 before 10 is complete at any site, and the
+/// listings are the same as if they had not.
+#[test]
+fn known_issue_partial_files_of_two_overlapping_checkpoints_are_combined() {
+    let mut world = leave_partial_files(20);
+    world.sites[0].partial_files.as_mut().unwrap().insert(15, world.runs[0].attempt.id);
+    world.kill_during_checkpoint(1, 0, 15);
+    assert_eq!(world.inspect_start(2), (15, false));
+}
+
+/// Every site should stop. The launchers observe the same as for a new campaign to which the user has supplied 5 and 10.
+#[test]
+fn known_issue_checkpoints_of_two_attempts_are_adopted_after_the_loss_of_every_record() {
+    let mut world = World::start_campaign(1, |world| world.sites[2].settings.max_attempts = 2);
+    world.kill_during_checkpoint(0, 0, 10);
+    world.kill_during_checkpoint(1, 1, 10);
+    world.expect_outcome(SiteFailed { site: 1 }, "--max-attempts (2)");
+    world.processes.clear();
+    world.sites.iter_mut().for_each(|site| site.record = Default::default());
+    world.submit_all_sites();
+    assert_eq!(world.inspect_start(0), (10, false));
 }
 
 /// Attempt 3 should start from 5. The listings are the same as without the second write.

@@ -6,6 +6,7 @@ mod model;
 mod network;
 mod random_faults;
 mod silent_site;
+mod survivors;
 mod world;
 mod wrong_listings;
 
@@ -141,8 +142,8 @@ fn checkpoint_that_a_late_writer_may_replace_is_never_used() {
 }
 
 #[test]
-fn late_writer_is_remembered_in_the_next_allocation_only_while_it_has_its_lock() {
-    for (has_lock, expected) in [(true, [0, 5, 5, 5]), (false, [0, 5, 5, 10])] {
+fn late_writer_is_remembered_in_the_next_allocation_also_without_its_lock() {
+    for has_lock in [true, false] {
         let mut world = World::start_campaign(9, |world| {
             world.sites.iter_mut().for_each(|site| (site.settings.can_discard, site.settings.max_attempts) = (true, 2))
         });
@@ -156,7 +157,7 @@ fn late_writer_is_remembered_in_the_next_allocation_only_while_it_has_its_lock()
             }
         }
         world.expect_outcome(Finished, "attempt 4");
-        assert_eq!(world.list_start_checkpoints(), expected);
+        assert_eq!(world.list_start_checkpoints(), [0, 5, 5, 5]);
     }
 }
 
@@ -230,16 +231,21 @@ fn abort_ends_the_campaign_unless_it_follows_another_failure() {
 
 #[test]
 fn only_failures_without_a_newer_checkpoint_end_the_campaign() {
-    let mut world = World::start_campaign(1, |_| {});
-    for (run, step) in [2, 2, 9, 7, 7, 7].into_iter().enumerate() {
-        world.run_until(|world| world.runs.get(run).is_some_and(|run| run.step == step));
-        world.kill_ranks(2);
+    // Without a discard command, checkpoint 5 is unusable, and still counts as progress.
+    for (can_discard, expected) in [(true, [0, 0, 0, 5, 5, 5]), (false, [0; 6])] {
+        let mut world = World::start_campaign(1, |world| {
+            world.sites.iter_mut().for_each(|site| site.settings.can_discard = can_discard)
+        });
+        for (run, step) in [2, 2, 9, 7, 7, 7].into_iter().enumerate() {
+            world.run_until(|world| world.runs.get(run).is_some_and(|run| run.step == step));
+            world.kill_ranks(2);
+        }
+        world.expect_outcome(
+            SiteFailed { site: 2 },
+            "--max-repeated-failures (3) is reached without a common checkpoint after 5",
+        );
+        assert_eq!(world.list_start_checkpoints(), expected);
     }
-    world.expect_outcome(
-        SiteFailed { site: 2 },
-        "--max-repeated-failures (3) is reached without a common checkpoint after 5",
-    );
-    assert_eq!(world.list_start_checkpoints(), [0, 0, 0, 5, 5, 5]);
 }
 
 #[test]

@@ -7,12 +7,14 @@ use farlink_campaign::{History, OutcomeKind};
 use farlink_proto::{NoticeTable, Time};
 use rand::Rng;
 
-use crate::model::LAST_STEP;
+use crate::model::{Command, LAST_STEP};
 use crate::world::World;
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 enum Fault {
     KillRanks,
+    /// If a checkpoint is in progress, the ranks die, and either one site or all fail to complete it.
+    InterruptCheckpoint,
     KillLauncher,
     PauseLauncher,
     CancelLauncher,
@@ -46,6 +48,16 @@ fn inject_fault(world: &mut World, fault: Fault) {
     let process = world.processes.iter().rposition(|process| process.site == site && process.launcher.is_some());
     match (fault, process) {
         (Fault::KillRanks, Some(process)) => world.kill_ranks(process),
+        (Fault::InterruptCheckpoint, Some(process)) => {
+            let is_writing = |command: &Command| command.pending_checkpoint.is_some();
+            if world.processes[process].command.as_ref().is_some_and(is_writing) {
+                let indices = if world.random.random() { process..process + 1 } else { 0..world.processes.len() };
+                for command in world.processes[indices].iter_mut().flat_map(|process| &mut process.command) {
+                    command.pending_checkpoint = None;
+                    command.schedule_failure(world.now);
+                }
+            }
+        }
         (Fault::PauseRank, Some(process)) => {
             let resume_time = world.draw_time(60.0);
             world.pause_rank(process, resume_time, true);
@@ -143,6 +155,18 @@ fn late_writers_never_combine_checkpoints() {
     let faults = [&RECOVERABLE_FAULTS[..], &[Fault::PauseRank; 3]].concat();
     for seed in list_seeds() {
         let outcomes = run_campaign(seed, &faults);
+        assert!(!outcomes.contains(&OutcomeKind::NoCheckpoint), "{outcomes:?}");
+    }
+}
+
+#[test]
+fn partial_files_without_a_discard_command_never_combine_checkpoints() {
+    let faults = [&RECOVERABLE_FAULTS[..], &[Fault::InterruptCheckpoint; 20]].concat();
+    for seed in list_seeds() {
+        let outcomes = run_configured_campaign(seed, &faults, |world| {
+            world.use_several_files();
+            world.sites.iter_mut().for_each(|site| site.settings.can_discard = false);
+        });
         assert!(!outcomes.contains(&OutcomeKind::NoCheckpoint), "{outcomes:?}");
     }
 }

@@ -35,7 +35,11 @@ pub struct Site {
     pub hides_status: bool,
     /// Since when the relays hear no rank of the site. No run progresses meanwhile.
     pub silence_time: Option<Time>,
+    /// Since when the relays do not hear one rank of the site.
+    pub rank_silence_time: Option<Time>,
     pub paused_ranks: Vec<PausedRank>,
+    /// Whether the launcher sees the locks of the site's ranks.
+    pub has_visible_locks: bool,
     /// Whether only SIGKILL ends the site's commands after a failure.
     pub ignores_termination: bool,
     /// Whether the site's launcher passes `FARLINK_LABEL` on.
@@ -44,7 +48,7 @@ pub struct Site {
 
 impl Site {
     fn has_lock(&self, attempt: Attempt) -> bool {
-        self.paused_ranks.iter().any(|rank| rank.has_lock && rank.attempt == attempt)
+        self.has_visible_locks && self.paused_ranks.iter().any(|rank| rank.has_lock && rank.attempt == attempt)
     }
 
     fn list_checkpoints(&self, now: Time) -> Listing {
@@ -140,7 +144,9 @@ impl World {
             partial_files: None,
             hides_status: false,
             silence_time: None,
+            rank_silence_time: None,
             paused_ranks: Vec::new(),
+            has_visible_locks: true,
             ignores_termination: false,
             passes_label: true,
         };
@@ -257,8 +263,10 @@ impl World {
         });
         let is_linked = |site: &usize| self.network.is_linked(self.now, *site, relay / RELAYS_PER_SITE);
         let silence_time = self.sites[relay / RELAYS_PER_SITE].silence_time;
+        let rank_silence_time = self.sites[relay / RELAYS_PER_SITE].rank_silence_time.or(silence_time);
         CampaignView {
             relay,
+            max_rank_silence: Some(self.now - rank_silence_time.unwrap_or(self.now)),
             site_silence: run
                 .as_ref()
                 .filter(|_| {
@@ -393,6 +401,9 @@ impl World {
             let run = self.runs.iter_mut().find(|run| run.attempt == attempt);
             let is_hidden = site.hides_status && run.as_ref().is_none_or(|run| run.run_log.settled.is_empty());
             run.into_iter().for_each(|run| run.success_count += usize::from(exit == CommandExit::Success));
+            if exit != CommandExit::Success && site.has_lock(attempt) {
+                launcher.handle_remaining_lock();
+            }
             launcher.handle_exit(now, if is_hidden { CommandExit::Success } else { exit });
         }
         if process.listing_time.take_if(|time| *time <= now).is_some() {
@@ -462,6 +473,7 @@ impl World {
                 assert!(process.attempts.iter().all(|(_, earlier)| earlier.number < attempt.number));
                 (site.record, process.command) = (history, Some(Command::new(attempt)));
                 process.attempts.push((self.now, attempt));
+                process.launcher.iter_mut().filter(|_| site.has_visible_locks).for_each(Launcher::handle_visible_locks);
                 // Two commands of a site overlap only without locks between nodes, and then nothing shows a late writer.
                 let site = process.site;
                 let commands =

@@ -164,9 +164,14 @@ fn known_issue_kill_before_the_first_checkpoint_of_a_site_with_a_longer_interval
 
 /// Attempt 1 completes checkpoint `step` only at the first site, which sees new files after `delay_seconds`, and attempt 2
 /// completes it only at the others. Returns once attempt 3 has started, with its checkpoint.
-fn restart_beside_a_hidden_leftover(step: u64, delay_seconds: u64, kills_launcher: bool) -> (World, u64) {
+fn restart_beside_a_hidden_leftover(
+    step: u64,
+    delay_seconds: u64,
+    kills_launcher: bool,
+    can_discard: bool,
+) -> (World, u64) {
     let mut world = World::start_campaign(step, |world| {
-        world.hide_checkpoints(0..0);
+        world.sites.iter_mut().for_each(|site| site.settings.can_discard = can_discard);
         world.sites.iter_mut().for_each(|site| site.checkpoint_interval = 20);
         (world.sites[0].listing_delay, world.sites[0].has_late_discard) = (Duration::from_secs(delay_seconds), true);
     });
@@ -195,10 +200,17 @@ fn restart_beside_a_hidden_leftover(step: u64, delay_seconds: u64, kills_launche
 #[test]
 fn leftover_that_is_listed_after_the_restart_is_not_attributed_to_it() {
     for (step, delay_seconds, kills_launcher) in [(40, 4, false), (20, 4, false), (40, 3, true), (20, 3, true)] {
-        let (mut world, checkpoint) = restart_beside_a_hidden_leftover(step, delay_seconds, kills_launcher);
+        let (mut world, checkpoint) = restart_beside_a_hidden_leftover(step, delay_seconds, kills_launcher, true);
         assert_eq!(checkpoint, step - 20);
         world.expect_outcome(Finished, "attempt 3");
     }
+}
+
+#[test]
+fn leftover_that_is_an_interval_late_is_not_attributed_to_the_next_attempt_without_a_discard_command() {
+    let (mut world, checkpoint) = restart_beside_a_hidden_leftover(20, 14, false, false);
+    assert_eq!(checkpoint, 0);
+    world.expect_outcome(Finished, "attempt 3");
 }
 
 #[test]
@@ -261,7 +273,7 @@ fn lag_that_a_site_has_made_up_before_is_no_stuck_listing() {
 /// Attempt 3 should start from 0. The launcher observes the same as if attempt 2 had written that checkpoint.
 #[test]
 fn known_issue_leftover_that_is_listed_a_whole_interval_late_is_attributed_to_the_next_attempt() {
-    let (world, checkpoint) = restart_beside_a_hidden_leftover(20, 14, false);
+    let (world, checkpoint) = restart_beside_a_hidden_leftover(20, 14, false, true);
     assert_eq!(checkpoint, 20);
     assert_ne!(world.sites[0].disk[&20], world.sites[1].disk[&20]);
 }

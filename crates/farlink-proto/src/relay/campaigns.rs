@@ -74,7 +74,8 @@ impl RelayEngine {
         let unnamed_run_ages = self.list_unnamed_run_ages(now);
         let run = run_id.and_then(|run_id| self.slot.membership.runs.get_run(run_id));
         let site_ranks = self.context.job.sites[self.context.site].ranks.clone();
-        let heard_time = run.and_then(|run| run.heard_times.as_ref()?.find_latest_time(site_ranks));
+        let heard_time = run.and_then(|run| run.heard_times.as_ref()?.find_latest_time(site_ranks.clone()));
+        let all_heard_time = run.and_then(|run| run.heard_times.as_ref()?.find_earliest_time(site_ranks));
         let linked = self.links.iter().filter(|link| link.iter_heard_peers().next().is_some());
         let submissions =
             self.slot.membership.launches.list_reports(now).into_iter().filter_map(|report| report.latest);
@@ -88,6 +89,7 @@ impl RelayEngine {
             }),
             run_id: run_id.unwrap_or_default(),
             site_silence: heard_time.map(|time| now - time),
+            max_rank_silence: all_heard_time.map(|time| now - time),
             run_labels: self.list_run_labels(now),
             unnamed_run_ages,
             submission_labels: submissions.map(|submission| (submission.age, submission.label)).collect(),

@@ -50,6 +50,8 @@ pub struct CampaignView {
     /// The time since any relay has heard a rank of this site in that run, according to the reports that this relay has.
     /// Absent if it has none: a restarted relay may not know that the ranks have finalized.
     pub site_silence: Option<Duration>,
+    /// The same for the rank of this site that has been silent longest. Absent if the reports lack a rank.
+    pub max_rank_silence: Option<Duration>,
     /// The age and the label of each run of which the relay has had a rank.
     pub run_labels: Vec<(Duration, Option<RunLabel>)>,
     /// For a request with a run name: the age of each run that has neither a name nor a label.

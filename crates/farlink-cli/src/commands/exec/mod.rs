@@ -140,7 +140,8 @@ fn supervise_ranks(arguments: Arguments) -> anyhow::Result<(u8, Option<i32>)> {
     let mut outcome = LaunchOutcome::new(&library_path, supervisor_id, job.sites[site].ranks.start)?;
     let (mut join_markers, mut lock_files, mut script_watch) = (BTreeMap::new(), Vec::new(), ScriptWatch::new());
     let attempt = identity.label.as_ref().and_then(Attempt::parse_label).map(|(attempt, _)| attempt);
-    let attempt_lock = attempt.map(|attempt| acquire_attempt_lock(&job.secret_file, site, attempt)).transpose();
+    let world_ranks = start.rank..start.rank + launch.ranks.len() as u32;
+    let attempt_lock = attempt.map(|attempt| acquire_attempt_lock(&job.secret_file, world_ranks, attempt)).transpose();
     let attempt_lock = attempt_lock.with_context(|| {
         format!("cannot lock {:?} for `farlink launch`; move secret_file to a file system with locks", job.secret_file)
     })?;

@@ -17,6 +17,7 @@ use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM, SIGUSR1, SIGUSR2};
 
 use super::Arguments;
 use super::checkpoints::{CheckpointCommand, parse_listing};
+use super::lock_probe::LockProbe;
 use super::nodes::NodeMonitor;
 use super::periodic_query::PeriodicQuery;
 use super::process_group::ProcessGroup;
@@ -32,6 +33,8 @@ use crate::commands::operator::escape_controls;
 const TICK_INTERVAL: Duration = Duration::from_millis(20);
 /// A shorter wait for other sites is not logged.
 const WAIT_LOG_DELAY: Duration = Duration::from_secs(2);
+/// The ranks of a failed command may hold their locks for this long after it, and still count as ended.
+const UNLOCK_TIMEOUT: Duration = Duration::from_secs(1);
 /// Keeps `FARLINK_SILENT_RANKS` below Linux's limit of 128 KiB for one variable.
 const MAX_SILENT_COUNT: usize = 10_000;
 /// `EX_TEMPFAIL` of sysexits.h, with which a command reports that its allocation has too few nodes.
@@ -57,6 +60,10 @@ pub struct Driver<'a> {
     pub attempts: Vec<AttemptSummary>,
     checkpoint_command: Option<(CheckpointStep, CheckpointCommand)>,
     attempt_command: Option<ProcessGroup>,
+    /// The attempt of that command, until the launcher has its exit.
+    lock_probe: Option<(Attempt, LockProbe)>,
+    /// That exit, with the end of the wait for the locks.
+    pending_exit: Option<(CommandExit, Time)>,
     /// Whether the launcher has ended `attempt_command`.
     is_terminated: bool,
     nodes: NodeMonitor,
@@ -98,6 +105,8 @@ impl<'a> Driver<'a> {
             attempts: Vec::new(),
             checkpoint_command: None,
             attempt_command: None,
+            lock_probe: None,
+            pending_exit: None,
             is_terminated: false,
             nodes: NodeMonitor::new(arguments.min_nodes)?,
             cancellation_signal,
@@ -150,10 +159,10 @@ impl<'a> Driver<'a> {
             if let Some(group) = &mut self.attempt_command
                 && let Some(status) = group.poll_exit(self.launcher.compute_leftover_kill_delay())?
             {
-                let exit = self.classify_exit(status);
+                self.pending_exit = Some((self.classify_exit(status), read_clock() + UNLOCK_TIMEOUT));
                 self.attempt_command = None;
-                self.launcher.handle_exit(read_clock(), exit);
             }
+            self.poll_locks();
             if !self.launcher.has_joined()
                 && let Some(description) = self.nodes.poll_shortage()
             {
@@ -191,15 +200,42 @@ impl<'a> Driver<'a> {
         if self.attempts.is_empty() { self.relays.check_configuration() } else { Ok(()) }
     }
 
-    fn may_be_running(&self, attempt: Attempt) -> bool {
-        is_attempt_locked(&self.job.secret_file, self.site, attempt).unwrap_or_else(|error| {
-            tracing::warn!(
-                "cannot test the locks of attempt {} on {:?}: {error}",
-                attempt.number,
+    /// Reports whether the ranks' locks are visible, and then the command's exit.
+    fn poll_locks(&mut self) {
+        let Some((attempt, probe)) = &mut self.lock_probe else { return };
+        match probe.poll_result(self.launcher.has_joined()) {
+            Some(Ok(())) => self.launcher.handle_visible_locks(),
+            Some(Err(rank)) if self.arguments.list_checkpoints.is_some() => tracing::warn!(
+                "this node sees no lock of rank {rank} on {:?}, so ranks count as alive after a failure. Put secret_file on \
+                 a file system with locks between nodes",
                 self.job.secret_file
-            );
-            true
-        })
+            ),
+            _ => {}
+        }
+        let attempt = *attempt;
+        let Some((exit, end_time)) = self.pending_exit.take() else { return };
+        if exit != CommandExit::Success && self.may_be_running(attempt) {
+            if read_clock() < end_time {
+                self.pending_exit = Some((exit, end_time));
+                return;
+            }
+            self.launcher.handle_remaining_lock();
+        }
+        self.lock_probe = None;
+        self.launcher.handle_exit(read_clock(), exit);
+    }
+
+    fn may_be_running(&self, attempt: Attempt) -> bool {
+        is_attempt_locked(&self.job.secret_file, self.job.sites[self.site].ranks.clone(), attempt).unwrap_or_else(
+            |error| {
+                tracing::warn!(
+                    "cannot test the locks of attempt {} on {:?}: {error}",
+                    attempt.number,
+                    self.job.secret_file
+                );
+                true
+            },
+        )
     }
 
     fn create_command(&self, program: impl AsRef<OsStr>, attempt: Option<Attempt>) -> Command {
@@ -266,9 +302,14 @@ impl<'a> Driver<'a> {
             tracing::warn!("the sites list no usable common checkpoint, so the campaign returns to the initial state");
         }
         tracing::info!("attempt {} starts from checkpoint {}", attempt.number, attempt.checkpoint);
-        if history.has_late_writer() {
+        if history.has_late_writer() && self.arguments.list_checkpoints.is_some() {
+            let other_cause = match self.arguments.discard_checkpoints {
+                Some(_) => "",
+                None => ", or have left a part of one, which only --discard-checkpoints removes",
+            };
             tracing::warn!(
-                "a rank of an earlier attempt may still write a checkpoint, so no restart will use the first new common one"
+                "a rank of an earlier attempt may still write a checkpoint{other_cause}, so no restart will use the first new \
+                 common one"
             );
         }
         self.attempts.push(AttemptSummary::new(&self.job, attempt));
@@ -280,10 +321,15 @@ impl<'a> Driver<'a> {
         let mut command = self.create_command(program, Some(attempt));
         command.args(program_arguments).env("FARLINK_SILENT_RANKS", indices.join(" "));
         let result = self.record.save_history(history).and_then(|()| {
-            ProcessGroup::spawn_command(&mut command).with_context(|| format!("cannot run {program:?}"))
+            let probe = LockProbe::start_thread(self.job.secret_file.clone(), site_ranks.clone(), attempt)?;
+            let group = ProcessGroup::spawn_command(&mut command).with_context(|| format!("cannot run {program:?}"))?;
+            Ok((probe, group))
         });
         match result {
-            Ok(group) => (self.attempt_command, self.is_terminated) = (Some(group), false),
+            Ok((probe, group)) => {
+                (self.lock_probe, self.attempt_command, self.is_terminated) =
+                    (Some((attempt, probe)), Some(group), false)
+            }
             Err(error) => {
                 self.launcher.handle_exit(read_clock(), CommandExit::Failure(format!("has not started: {error:#}")))
             }

@@ -2,6 +2,7 @@
 
 mod checkpoints;
 mod driver;
+mod lock_probe;
 mod nodes;
 mod periodic_query;
 mod process_group;
@@ -67,7 +68,7 @@ pub struct Arguments {
     list_checkpoints: Option<OsString>,
     /// A shell command that removes all checkpoints after FARLINK_CHECKPOINT, also incomplete ones, before each attempt
     // Off by default, because only the user knows the files. Without it, the number of a checkpoint that a failed attempt
-    // has left at one site is never used again. See `journal/campaigns.md`.
+    // has left at one site is never used again, nor the next one, which it may have begun. See `journal/campaigns.md`.
     #[arg(long, value_name = "COMMAND")]
     discard_checkpoints: Option<OsString>,
     /// The file that records which attempt wrote which checkpoint [default: JOB.SITE.campaign or JOB@RUN.SITE.campaign beside the job file]

@@ -1,0 +1,116 @@
+//! Ranks that outlive their attempt without a lock that the launcher sees.
+
+use std::time::Duration;
+
+use farlink_campaign::OutcomeKind::*;
+use farlink_proto::Time;
+
+use crate::model::{LAST_STEP, PausedRank};
+use crate::world::World;
+
+impl World {
+    /// The paused rank of the first site overwrites checkpoint 20 of the second run, which then fails.
+    #[track_caller]
+    fn expect_restart_before_late_write(&mut self) {
+        self.run_until(|world| world.runs.get(1).is_some_and(|run| run.step == 24));
+        self.sites[0].paused_ranks[0].resume_time = self.now;
+        self.kill_ranks(self.runs[1].processes[1]);
+        self.expect_outcome(Finished, "attempt 3");
+        assert_eq!(self.list_start_checkpoints(), [0, 15, 15]);
+    }
+
+    /// One rank of the first site is silent from now on, and the first run waits `seconds` for it.
+    fn pause_progress(&mut self, seconds: u64) {
+        let end_time = self.now + Duration::from_secs(seconds);
+        (self.sites[0].rank_silence_time, self.runs[0].step_time) = (Some(self.now), end_time);
+        self.run_until(|world| world.now >= end_time);
+    }
+}
+
+#[test]
+fn late_writer_with_an_invisible_lock_is_not_read() {
+    for kills_launcher in [false, true] {
+        let mut world = World::start_campaign(19, |world| {
+            world.use_several_files();
+            world.sites[0].has_visible_locks = false;
+        });
+        world.pause_rank(0, Time(u64::MAX), true);
+        if kills_launcher {
+            world.kill_launcher(0);
+            world.run_until(|world| !world.processes[0].is_active());
+            world.submit_site(0);
+        }
+        world.expect_restart_before_late_write();
+    }
+}
+
+#[test]
+fn late_writer_that_loses_its_lock_between_two_launches_is_not_read() {
+    for has_lock in [true, false] {
+        let mut world = World::start_campaign(19, |world| {
+            world.use_several_files();
+            world.sites[0].settings.max_attempts = 1;
+        });
+        world.pause_rank(0, Time(u64::MAX), has_lock);
+        world.expect_outcome(SiteFailed { site: 0 }, "--max-attempts (1)");
+        (world.sites[0].paused_ranks[0].has_lock, world.sites[0].settings.max_attempts) = (false, 2);
+        world.submit_all_sites();
+        world.expect_restart_before_late_write();
+    }
+}
+
+/// The batch system gives the node up before `rank_timeout`, and after the file system.
+#[test]
+fn late_writer_that_loses_its_lock_before_the_end_of_its_attempt_is_not_read() {
+    let mut world = World::start_campaign(19, World::use_several_files);
+    world.pause_progress(90);
+    let attempt = world.runs[0].attempt;
+    world.sites[0].paused_ranks.push(PausedRank { attempt, step: 20, resume_time: Time(u64::MAX), has_lock: false });
+    world.kill_ranks(0);
+    world.run_until(|world| world.runs.len() == 2);
+    world.sites[0].rank_silence_time = None;
+    world.expect_restart_before_late_write();
+}
+
+#[test]
+fn silence_that_is_short_or_has_ended_costs_no_checkpoint() {
+    for (seconds, has_ended) in [(5, false), (90, true)] {
+        let mut world = World::start_campaign(7, World::use_several_files);
+        world.pause_progress(seconds);
+        if has_ended {
+            world.sites[0].rank_silence_time = None;
+            world.run_until(|world| world.runs[0].step == 9);
+        }
+        world.kill_ranks(0);
+        world.run_until(|world| world.runs.len() == 2);
+        assert!(!world.sites[0].record.has_late_writer());
+    }
+}
+
+/// The third launch should start from 55. The launchers observe the same as if the silent node had died, and a model with
+/// one checkpoint in each allocation must then progress.
+#[test]
+fn known_issue_late_writer_without_a_lock_replaces_the_only_checkpoint_of_a_successful_attempt() {
+    let mut world = World::start_campaign(LAST_STEP - 1, World::use_several_files);
+    world.pause_rank(0, Time(u64::MAX), false);
+    world.expect_outcome(Finished, "attempt 2");
+    world.sites[0].paused_ranks[0].resume_time = world.now;
+    world.processes.clear();
+    world.submit_all_sites();
+    assert_eq!(world.inspect_start(0), (LAST_STEP, false));
+}
+
+/// Attempt 3 should start from 15. The new launcher observes the same as if that rank had ended with its launcher.
+#[test]
+fn known_issue_late_writer_that_is_evicted_while_its_launcher_is_dead_is_read() {
+    let mut world = World::start_campaign(19, World::use_several_files);
+    world.processes[0].launcher = None;
+    world.pause_rank(0, Time(u64::MAX), true);
+    world.run_until(|world| !world.processes[0].is_active());
+    world.sites[0].paused_ranks[0].has_lock = false;
+    world.submit_site(0);
+    world.run_until(|world| world.runs.get(1).is_some_and(|run| run.step == 24));
+    world.sites[0].paused_ranks[0].resume_time = world.now;
+    world.kill_ranks(1);
+    assert_eq!(world.inspect_start(2), (20, false));
+}
