@@ -231,6 +231,8 @@ Decisions:
 - [A late writer was trusted if another site wrote checkpoints more often](bug-late-writer-beside-a-shorter-interval.md)
 - [A skipped discard mixed files, or prevented all progress](bug-skipped-discard.md)
 - [The sites of two campaigns were coupled](bug-crossed-campaigns.md)
+- [A late writer without a visible lock coupled two attempts](bug-late-writer-without-a-visible-lock.md)
+- [The partial files of two attempts formed one checkpoint](bug-partial-files-without-a-discard.md)
 - [A short listing, or a supplied checkpoint, led to a discard](bug-short-listing-discards.md)
 - [The next launch deleted the final checkpoint after a silent rank](bug-discard-after-a-silent-rank.md)
 - [Chains of jobs ran without progress](bug-chain-without-progress.md)
@@ -637,6 +639,7 @@ Bugs:
 - [`farlink run` passed a scenario whose faults never occurred](bug-run-without-join.md)
 - [`verify` passed histories of two runs, or of another workload](bug-verify-accepts-other-run.md)
 - [`verify` ignores a damaged statistics file](bug-verify-ignores-a-damaged-statistics-file.md)
+- [`verify` accepted a statistics file of zeros, or without newlines](bug-verify-accepts-a-zeroed-statistics-file.md)
 - [`verify` ignores the statistics of relays with their own names](bug-verify-ignores-named-relays.md)
 - [A test of exit statuses met a race in MPICH's launcher](bug-hydra-placeholder-status.md)
 - [The differential test met a race in Open MPI's buffered sends](bug-native-threaded-bsend.md)
