@@ -4,12 +4,17 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use farlink_proto::{ConnectionId, Lane, Network};
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::slot::Slot;
 
-/// The worker that serves control connections and the engine's timer. Bulk workers have the following indexes.
+/// The worker that serves control connections and the engine's timer. Bulk workers have the following indexes, and LAN
+/// workers the last.
 pub(crate) const CONTROL_WORKER: usize = 0;
+/// The control worker passes accepted control connections of the LAN to the LAN workers once it has this many. The kernel
+/// gives each thread an equal share of a busy core, and one share does not suffice for hundreds of ranks
+/// (journal/processor-waits.md).
+const MAX_UNSHARED_CONNECTION_COUNT: usize = 32;
 
 #[derive(Default)]
 pub(crate) struct Assignment {
@@ -19,11 +24,17 @@ pub(crate) struct Assignment {
     /// For each running bulk worker, its number of connections on each network. The networks are balanced
     /// separately, because a relay has few busy wide-area streams and many mostly idle ranks.
     loads: BTreeMap<usize, [usize; 2]>,
+    /// The accepted control connections of the LAN, for the control worker and for each running LAN worker.
+    lan_connections: BTreeMap<usize, FxHashSet<ConnectionId>>,
 }
 
 impl Assignment {
     pub fn add_bulk_worker(&mut self, worker: usize) {
         self.loads.insert(worker, [0; 2]);
+    }
+
+    pub fn add_lan_worker(&mut self, worker: usize) {
+        self.lan_connections.insert(worker, FxHashSet::default());
     }
 
     /// Gives a bulk connection to the least loaded bulk worker, if one runs, and any other to the control worker.
@@ -36,6 +47,19 @@ impl Assignment {
             worker = index;
         }
         self.owners.insert(connection, (worker, network));
+    }
+
+    /// Selects the owner of an accepted connection that has become a control connection. Returns `None` if it is closed.
+    pub fn assign_control_worker(&mut self, connection: ConnectionId) -> Option<usize> {
+        let (worker, network) = self.owners.get_mut(&connection)?;
+        if (*worker, *network) == (CONTROL_WORKER, Network::Lan) {
+            if self.lan_connections.entry(CONTROL_WORKER).or_default().len() >= MAX_UNSHARED_CONNECTION_COUNT {
+                let lan_workers = self.lan_connections.range(CONTROL_WORKER + 1..);
+                *worker = lan_workers.min_by_key(|(_, ids)| ids.len()).map_or(CONTROL_WORKER, |(index, _)| *index);
+            }
+            self.lan_connections.entry(*worker).or_default().insert(connection);
+        }
+        Some(*worker)
     }
 
     /// Returns `None` once the connection is closed.
@@ -61,6 +85,7 @@ impl Assignment {
         if let Some(load) = self.loads.get_mut(&worker) {
             load[network as usize] -= 1;
         }
+        self.lan_connections.get_mut(&worker).into_iter().for_each(|ids| _ = ids.remove(&connection));
         true
     }
 }
@@ -83,5 +108,23 @@ mod tests {
         assert!(assignment.remove_connection(ConnectionId(1)));
         assert_eq!(assign_worker(&mut assignment, 3, Network::Lan, Lane::Bulk), 1);
         assert_eq!(assign_worker(&mut assignment, 4, Network::Wan, Lane::Bulk), 2);
+    }
+
+    #[test]
+    fn lan_workers_share_the_lan_control_connections_beyond_the_limit() {
+        const LIMIT: u64 = MAX_UNSHARED_CONNECTION_COUNT as u64;
+        let mut assignment = Assignment::default();
+        let accept_connection = |assignment: &mut Assignment, id, network| {
+            assignment.assign_worker(ConnectionId(id), network, None);
+            assignment.assign_control_worker(ConnectionId(id)).unwrap()
+        };
+        (1..=2).for_each(|worker| assignment.add_lan_worker(worker));
+        assert!((0..LIMIT).all(|id| accept_connection(&mut assignment, id, Network::Lan) == CONTROL_WORKER));
+        assert_eq!([0, 1, 2].map(|index| accept_connection(&mut assignment, LIMIT + index, Network::Lan)), [1, 2, 1]);
+        assert_eq!(accept_connection(&mut assignment, LIMIT + 3, Network::Wan), CONTROL_WORKER);
+
+        assert!([0, LIMIT, LIMIT + 2].iter().all(|id| assignment.remove_connection(ConnectionId(*id))));
+        assert_eq!(assignment.assign_control_worker(ConnectionId(0)), None);
+        assert_eq!([4, 5].map(|index| accept_connection(&mut assignment, LIMIT + index, Network::Lan)), [0, 1]);
     }
 }

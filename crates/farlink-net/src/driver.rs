@@ -40,6 +40,9 @@ pub struct DriverOptions {
     /// Two bulk threads start once this many bulk bytes per second are read and written, and a thread that carries twice
     /// as many starts another. With 0 all start at once.
     pub bulk_start_rate: u64,
+    /// The number of threads that share the accepted control connections of the LAN, if those are many. It is reduced so that
+    /// its sum with `bulk_worker_count` is within the limit of that.
+    pub lan_worker_count: usize,
     /// The sockets to accept connections on. If there are any, one more thread runs their handshakes.
     pub listeners: Vec<Listener>,
 }
@@ -58,7 +61,14 @@ impl DriverOptions {
         let relay_count = job.sites.iter().map(|site| site.relays.len()).max().unwrap_or(0);
         let bulk_worker_count =
             if core_count > 1 { relay_count.min(core_count).min(MAX_RANK_BULK_WORKER_COUNT) } else { 0 };
-        Self { job, credentials, bulk_worker_count, bulk_start_rate: RANK_BULK_START_RATE, listeners: Vec::new() }
+        Self {
+            job,
+            credentials,
+            bulk_worker_count,
+            bulk_start_rate: RANK_BULK_START_RATE,
+            lan_worker_count: 0,
+            listeners: Vec::new(),
+        }
     }
 }
 
@@ -88,9 +98,13 @@ impl<E: Engine + Send + 'static> Driver<E> {
                 format!("bulk_worker_count {count} exceeds {limit}"),
             ));
         }
-        let polls = (0..=count).map(|_| Poll::new()).collect::<io::Result<Vec<_>>>()?;
+        let last_index = count + options.lan_worker_count.min(limit - count);
+        let mut polls = (0..=last_index).map(|_| Poll::new()).collect::<io::Result<Vec<_>>>()?;
         let shared = Arc::new(Shared::new(engine, &options, Box::new(hook), &polls)?);
         let mut driver = Self { shared: shared.clone(), threads: Mutex::default(), acceptor_waker: None };
+        for (index, poll) in (count + 1..).zip(polls.split_off(count + 1)) {
+            driver.threads.get_mut().push(Worker::new(index, shared.clone(), poll).start_lan_thread()?);
+        }
         let mut workers = polls.into_iter().enumerate().map(|(index, poll)| Worker::new(index, shared.clone(), poll));
         let mut control_worker = workers.next().expect("there is a poll for the control worker");
         if options.bulk_start_rate == 0 {

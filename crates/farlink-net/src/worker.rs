@@ -66,6 +66,9 @@ impl<E> Standby<E> {
 
 pub(crate) struct Worker<E> {
     index: usize,
+    /// The lanes whose woken connections this worker writes itself. The control worker has none: its connections get one
+    /// write for all frames of a round.
+    claimed_lanes: &'static [Lane],
     shared: Arc<Shared<E>>,
     poll: Poll,
     connections: FxHashMap<ConnectionId, Arc<Slot>>,
@@ -86,6 +89,7 @@ impl<E: Engine + Send + 'static> Worker<E> {
     pub fn new(index: usize, shared: Arc<Shared<E>>, poll: Poll) -> Self {
         Self {
             index,
+            claimed_lanes: if index == CONTROL_WORKER { &[] } else { &[Lane::Control, Lane::Bulk] },
             shared,
             poll,
             connections: FxHashMap::default(),
@@ -114,6 +118,15 @@ impl<E: Engine + Send + 'static> Worker<E> {
         }
         let thread = spawn_thread(format!("farlink-bulk-{index}"), move || self.run_event_loop())?;
         shared.access_state(None, |state, _| state.assignment.add_bulk_worker(index));
+        Ok(thread)
+    }
+
+    /// Starts a thread for control connections of the LAN.
+    pub fn start_lan_thread(mut self) -> io::Result<JoinHandle<()>> {
+        let (index, shared) = (self.index, self.shared.clone());
+        self.claimed_lanes = &[Lane::Control];
+        let thread = spawn_thread(format!("farlink-lan-{index}"), move || self.run_event_loop())?;
+        shared.access_state(None, |state, _| state.assignment.add_lan_worker(index));
         Ok(thread)
     }
 
@@ -319,12 +332,18 @@ impl<E: Engine + Send + 'static> Worker<E> {
 
     fn classify_connection(&mut self, id: ConnectionId, lane: Lane) {
         self.update_connection(id, move |connection| connection.set_lane(lane));
-        if lane == Lane::Control {
+        let keeps_connection = lane == Lane::Control
+            && self
+                .access_state(|state, _| state.assignment.assign_control_worker(id))
+                .is_none_or(|worker| worker == self.index);
+        if keeps_connection {
             self.publish_slot(id, lane);
         } else if let Some(connection) = self.remove_connection(id) {
             self.access_state(|state, _| {
                 if state.assignment.get_owner(id).is_some() {
-                    state.assignment.assign_worker(id, connection.network, connection.lane);
+                    if lane == Lane::Bulk {
+                        state.assignment.assign_worker(id, connection.network, connection.lane);
+                    }
                     state.send_command(id, Command::Adopt(id, connection));
                 }
             });
@@ -358,12 +377,10 @@ impl<E: Engine + Send + 'static> Worker<E> {
         }
     }
 
-    /// The control worker claims nothing: its connections get one write for all frames of a round.
     fn serve_connection(&mut self, id: ConnectionId) {
         let Some(slot) = self.connections.get(&id).cloned() else { return };
         let Some(mut connection) = slot.update_connection(|connection| connection.is_queued = false) else { return };
-        let lanes: &[Lane] = if self.index == CONTROL_WORKER { &[] } else { &[Lane::Control, Lane::Bulk] };
-        let mut caller = Caller::new(Some(self.index), lanes);
+        let mut caller = Caller::new(Some(self.index), self.claimed_lanes);
         let result = self
             .transfer_frames(&mut caller, id, &mut connection)
             .and_then(|()| Ok(connection.transport.update_interest(self.poll.registry(), Token(id.0 as usize))?));

@@ -448,6 +448,50 @@ fn port_can_be_bound_again_while_old_connections_linger() {
     Listener::bind_address(address, Network::Wan).unwrap();
 }
 
+#[test]
+fn lan_threads_share_many_control_connections_and_keep_their_frames_in_order() {
+    // A quarter of the accepted connections are control connections.
+    const CONNECTION_COUNT: u64 = 160;
+    let listener = Listener::bind_address("127.0.0.1:0".parse().unwrap(), Network::Lan).unwrap();
+    let address = listener.get_address().unwrap();
+    let options = DriverOptions {
+        bulk_worker_count: 0,
+        lan_worker_count: 2,
+        listeners: vec![listener],
+        ..create_options(address.into(), 1)
+    };
+    let reading_threads = Arc::new(std::sync::Mutex::new(std::collections::BTreeSet::new()));
+    let (hook_threads, mut byte_count) = (reading_threads.clone(), 0);
+    let record_reading_thread = move |engine: &mut ScriptedEngine, _| {
+        if std::mem::replace(&mut byte_count, engine.received_byte_count) < engine.received_byte_count {
+            hook_threads.lock().unwrap().extend(std::thread::current().name().map(String::from));
+        }
+    };
+    let engine = ScriptedEngine { is_echoing: true, ..Default::default() };
+    let server = Driver::start(engine, options, record_reading_thread).unwrap();
+    let client = start_client(address, 1, Lane::Control);
+    // The frames are queued before the dials, so they arrive while their connections move to other threads.
+    let expected: BTreeMap<_, _> =
+        (0..CONNECTION_COUNT).map(|id| (ConnectionId(id), create_frames(id as usize, 4))).collect();
+    client.with_engine(|engine, _| {
+        (1..CONNECTION_COUNT).for_each(|id| engine.dial_relay(ConnectionId(id), Lane::Control));
+        expected.iter().for_each(|(id, frames)| engine.send_frames(*id, frames.clone()));
+    });
+    wait_for_engine(&client, |engine| engine.count_received_frames() == 4 * CONNECTION_COUNT as usize);
+    assert!(client.with_engine(|engine, _| engine.received == expected && engine.closed.is_empty()));
+
+    reading_threads.lock().unwrap().clear();
+    client
+        .with_engine(|engine, _| expected.keys().for_each(|id| engine.send_frames(*id, [create_frame(Bytes::new())])));
+    wait_for_engine(&client, |engine| engine.count_received_frames() == 5 * CONNECTION_COUNT as usize);
+    assert_eq!(
+        Vec::from_iter(reading_threads.lock().unwrap().clone()),
+        ["farlink-control", "farlink-lan-1", "farlink-lan-2"].map(String::from)
+    );
+    drop(client);
+    wait_for_engine(&server, |engine| engine.closed.len() == CONNECTION_COUNT as usize);
+}
+
 mod quic {
     use super::*;
 

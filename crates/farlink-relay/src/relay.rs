@@ -23,6 +23,7 @@ use crate::sensor::SensorState;
 use crate::{DescriptorLimit, Sample, memory, metrics};
 
 const MAX_DEFAULT_BULK_WORKER_COUNT: usize = 4;
+const MAX_LAN_WORKER_COUNT: usize = 4;
 /// Events wait here for the log, so that no line is formatted under the engine's lock.
 const EVENT_QUEUE_LENGTH: usize = 256;
 const REFRESH_INTERVAL: Duration = Duration::from_secs(1);
@@ -96,6 +97,7 @@ impl Relay {
             DriverOptions {
                 bulk_worker_count,
                 bulk_start_rate: 0,
+                lan_worker_count: bulk_worker_count.min(MAX_LAN_WORKER_COUNT),
                 listeners,
                 ..DriverOptions::new(job.clone(), secret)
             },

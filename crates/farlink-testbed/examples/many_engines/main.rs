@@ -142,8 +142,14 @@ impl Site {
             let engines = (first_rank..ranks.end.min(first_rank + ranks_per_node)).map(create_rank).collect();
             let node = Node::new(engines, ForwarderEngine::new(job, job.find_site_of_rank(first_rank)), clock_offset);
             let (job, credentials) = (job.clone(), credentials.clone());
-            let options =
-                DriverOptions { job, credentials, bulk_worker_count: 0, bulk_start_rate: 0, listeners: Vec::new() };
+            let options = DriverOptions {
+                job,
+                credentials,
+                bulk_worker_count: 0,
+                bulk_start_rate: 0,
+                lan_worker_count: 0,
+                listeners: Vec::new(),
+            };
             Driver::start(node, options, |_, _| ())
         };
         let nodes = ranks.clone().step_by(ranks_per_node as usize).map(start_node).collect::<Result<_, _>>()?;
