@@ -21,10 +21,15 @@ use parking_lot::Mutex;
 const REPORT_INTERVAL: Duration = Duration::from_secs(1);
 /// The longest time between two reports with the totals of the functions. Early in a run it is the run's age.
 const MAX_TOTALS_INTERVAL: Duration = Duration::from_secs(10);
-/// The interval at which the blocked time is sampled is the run's age divided by this, between `MIN_TICK_INTERVAL` and
+/// The interval at which the blocked time is sampled is the run's age divided by this, between `compute_min_tick_interval` and
 /// `REPORT_INTERVAL`. A short run then has enough samples, and a long one few interruptions.
 const TICK_DIVISOR: u32 = 400;
 const MIN_TICK_INTERVAL: Duration = Duration::from_millis(50);
+
+/// Ranks that share a processor also share its number of samples, each of which is a wake-up.
+fn compute_min_tick_interval(ranks_per_processor: u32) -> Duration {
+    (MIN_TICK_INTERVAL * ranks_per_processor).min(REPORT_INTERVAL)
+}
 
 /// Returns the name that the program has given a communicator.
 pub(crate) type NameSource = fn(CommunicatorId) -> Option<String>;
@@ -35,6 +40,7 @@ struct Sampler {
     run_on_engine: StallHandler,
     name_source: NameSource,
     start_time: Instant,
+    min_tick_interval: Duration,
     tick_time: Instant,
     next_report_time: Instant,
     next_totals_time: Instant,
@@ -57,7 +63,7 @@ impl Sampler {
         if now >= self.next_report_time {
             self.report_activity(now);
         }
-        let interval = ((now - self.start_time) / TICK_DIVISOR).max(MIN_TICK_INTERVAL);
+        let interval = ((now - self.start_time) / TICK_DIVISOR).max(self.min_tick_interval);
         // A constant interval could stay in phase with the program's steps.
         interval.mul_f64(rand::random_range(0.5..1.5)).min(self.next_report_time.saturating_duration_since(now))
     }
@@ -79,6 +85,7 @@ impl Sampler {
             collective,
             wait: call.map(|call| self.describe_wait(call)),
             blocked_milliseconds: self.total_blocked_time.as_millis() as u64,
+            sample_interval_milliseconds: self.min_tick_interval.as_millis() as u64,
             calls: self.list_due_totals(now),
         };
         self.with_engine(|engine| engine.record_activity(read_clock(), sample));
@@ -185,6 +192,7 @@ impl ActivityThread {
         tracker: Arc<CallTracker>,
         local: PathInspector,
         run_on_engine: StallHandler,
+        ranks_per_processor: u32,
     ) -> io::Result<Self> {
         let now = Instant::now();
         let sampler = Arc::new(Mutex::new(Sampler {
@@ -193,6 +201,7 @@ impl ActivityThread {
             run_on_engine,
             name_source: |_| None,
             start_time: now,
+            min_tick_interval: compute_min_tick_interval(ranks_per_processor),
             tick_time: now,
             next_report_time: now,
             next_totals_time: now,
@@ -234,5 +243,15 @@ impl ActivityThread {
 impl Drop for ActivityThread {
     fn drop(&mut self) {
         self.stop_thread();
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn ranks_of_one_processor_share_its_samples_down_to_one_for_each_report() {
+        assert_eq!([1, 4, 32].map(|count| compute_min_tick_interval(count).as_millis()), [50, 200, 1000]);
     }
 }

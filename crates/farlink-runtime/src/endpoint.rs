@@ -114,6 +114,7 @@ impl Endpoint {
             call_tracker.clone(),
             local.create_inspector(),
             wide_area.create_stall_handler(),
+            local.get_ranks_per_processor(),
         )?;
         let (sender, receiver) = channel();
         let (site_set, decided_wildcards) = (site_ranks.clone().into(), (sender, Mutex::new(receiver)));

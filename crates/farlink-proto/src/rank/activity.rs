@@ -55,7 +55,7 @@ impl RankEngine {
         }
         (tracker.counts, tracker.time) = (counts, time);
         tracker.passive_start_time = is_passive.then(|| tracker.passive_start_time.unwrap_or(time));
-        let ActivitySample { collective, wait, blocked_milliseconds, calls, .. } = sample;
+        let ActivitySample { collective, wait, blocked_milliseconds, sample_interval_milliseconds, calls, .. } = sample;
         let is_finalizing = self.finalizer.is_some();
         let mut report = ActivityReport {
             run_id,
@@ -68,6 +68,7 @@ impl RankEngine {
             }),
             wait: wait.map(Box::new),
             blocked_milliseconds,
+            sample_interval_milliseconds,
             calls,
         };
         report.limit_size();

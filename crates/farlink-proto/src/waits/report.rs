@@ -130,6 +130,8 @@ pub struct ActivitySample {
     pub wait: Option<Wait>,
     /// The time that the rank has spent in blocking calls since the join.
     pub blocked_milliseconds: u64,
+    /// The mean time between the samples of that time, early in the run.
+    pub sample_interval_milliseconds: u64,
     /// The totals since the join. Most samples omit them.
     pub calls: Vec<CallTotal>,
 }
@@ -152,6 +154,7 @@ pub(crate) struct ActivityReport {
     pub passive_interval: Option<PassiveInterval>,
     pub wait: Option<Box<Wait>>,
     pub blocked_milliseconds: u64,
+    pub sample_interval_milliseconds: u64,
     pub calls: Vec<CallTotal>,
 }
 

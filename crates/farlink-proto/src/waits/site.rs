@@ -83,6 +83,8 @@ pub struct SiteWaits {
     pub median_blocked_parts: Vec<(usize, u32)>,
     /// The ranks with the least such part, each after that part.
     pub least_blocked_ranks: Vec<(u32, u32)>,
+    /// The longest interval at which a rank has sampled that part early in the run.
+    pub sample_interval_milliseconds: u64,
     /// By name, the functions that ranks have called on communicators that span sites.
     pub functions: BTreeMap<String, FunctionTotal>,
     /// The times of each link, after the indexes of the relay and of the other site.
@@ -106,6 +108,7 @@ impl SiteWaits {
 
     fn add_older_view(&mut self, older: Self) {
         self.message_time = self.message_time.max(older.message_time);
+        self.sample_interval_milliseconds = self.sample_interval_milliseconds.max(older.sample_interval_milliseconds);
         self.blocked_ranks.extend(older.blocked_ranks);
         BlockedRanks::remove_redundant_sets(&mut self.blocked_ranks);
         older.functions.into_iter().for_each(|(function, total)| self.add_function(function, total));

@@ -13,8 +13,8 @@ use super::limit::describe_limit;
 
 /// A cause that explains less of the run is omitted.
 const MIN_PART: u32 = 100;
-/// Ranks take this many milliseconds from one sample to the next early in a run.
-const SAMPLE_INTERVAL_MILLISECONDS: f64 = 50.0;
+/// Ranks take at least this many milliseconds from one sample to the next.
+const SAMPLE_INTERVAL_MILLISECONDS: u64 = 50;
 
 /// What a [`Delay`] is about.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
@@ -56,8 +56,10 @@ fn compute_part(milliseconds: u64, total_milliseconds: u64) -> u32 {
 /// Returns the reasons for the waits of `sites`, the most important first. `statuses` only add details to a remedy.
 pub fn explain_delays(job: &Job, sites: &[SiteWaits], statuses: &[&RelayStatus]) -> Vec<Delay> {
     let elapsed_milliseconds = sites.iter().map(|site| site.time).max().unwrap_or(0).max(1);
+    let sample_interval =
+        sites.iter().map(|site| site.sample_interval_milliseconds).fold(SAMPLE_INTERVAL_MILLISECONDS, u64::max);
     // Three standard deviations of the difference of two sampled parts.
-    let sampling_error = 2000.0 * (SAMPLE_INTERVAL_MILLISECONDS / elapsed_milliseconds as f64).sqrt();
+    let sampling_error = 2000.0 * (sample_interval as f64 / elapsed_milliseconds as f64).sqrt();
     let mut analysis = Analysis { job, min_part: MIN_PART.max(sampling_error as u32), delays: Vec::new() };
     let mut link_parts = BTreeMap::new();
     for source in sites {
@@ -197,6 +199,10 @@ mod tests {
 
     /// Returns the delays of a run of 100 s, in which the ranks of each site were blocked for `parts`.
     fn explain_run(parts: [[u32; 3]; 2], outward: LinkTimes) -> Vec<(DelayCause, String)> {
+        explain_sampled_run(parts, outward, SAMPLE_INTERVAL_MILLISECONDS)
+    }
+
+    fn explain_sampled_run(parts: [[u32; 3]; 2], outward: LinkTimes, interval: u64) -> Vec<(DelayCause, String)> {
         let mut job = Job::new("test", "unused");
         let address = || std::net::SocketAddr::from(([192, 0, 2, 1], 1)).into();
         for name in ["ocean", "atmosphere"] {
@@ -210,6 +216,7 @@ mod tests {
             let (time, message_time) = (100_000, Some(100_000));
             SiteWaits { site, time, message_time, median_blocked_parts, least_blocked_ranks, ..SiteWaits::default() }
         });
+        sites[1].sample_interval_milliseconds = interval;
         sites[0].links = vec![([0, 1], LinkTimes { sampled_milliseconds: 100_000, ..outward })];
         explain_delays(&job, &sites, &[]).into_iter().map(|delay| (delay.cause, delay.message)).collect()
     }
@@ -218,6 +225,13 @@ mod tests {
     fn assert_only_delay(delays: &[(DelayCause, String)], expected_cause: DelayCause, expected_text: &str) {
         let is_expected = matches!(delays, [(cause, text)] if *cause == expected_cause && text.contains(expected_text));
         assert!(is_expected, "{delays:?}");
+    }
+
+    #[test]
+    fn difference_within_the_error_of_rare_samples_is_no_cause() {
+        let explain_run = |interval| explain_sampled_run([[150; 3], [150, 0, 150]], LinkTimes::default(), interval);
+        assert_only_delay(&explain_run(SAMPLE_INTERVAL_MILLISECONDS), DelayCause::LateRanks, "rank 4");
+        assert_eq!(explain_run(1000), []);
     }
 
     #[test]

@@ -65,6 +65,8 @@ impl RunWaits {
         std::mem::take(&mut report.calls).into_iter().for_each(|total| self.totals.add_call_total(rank, total));
         self.totals.time = self.totals.time.max(report.time);
         self.totals.message_time = self.totals.message_time.max(report.message_time);
+        self.totals.sample_interval_milliseconds =
+            self.totals.sample_interval_milliseconds.max(report.sample_interval_milliseconds);
         self.reports.insert(rank, (now, report));
         self.report_time = Some(now);
     }
@@ -267,6 +269,14 @@ mod tests {
         assert_eq!((deadlock.duration, deadlock.example.unwrap().rank), (DEADLOCK_DURATION, CULPRIT));
         assert_eq!(sites[1].functions["MPI_Recv"].rank, 2 * SITE_SIZE - 1);
         assert_eq!(SiteWaits::merge_views(sites.iter().chain(&sites).cloned()), sites);
+    }
+
+    #[test]
+    fn site_has_the_longest_sample_interval_of_its_ranks() {
+        let sites = exchange_views(&create_job(), |rank, report| {
+            Some(ActivityReport { sample_interval_milliseconds: if rank == 64 { 1000 } else { 50 }, ..report })
+        });
+        assert_eq!([0, 1].map(|site| sites[site].sample_interval_milliseconds), [1000, 50]);
     }
 
     #[test]
