@@ -156,6 +156,12 @@ impl<E: Engine> Driver<E> {
         self.with_engine(|_, _| ());
     }
 
+    /// Makes the driver's threads yield their processors after each access to the engine at whose time `condition` holds.
+    /// Unlike a higher nice value, that needs no privilege to end, and costs one system call where no other thread waits.
+    pub fn set_yield_condition(&self, condition: impl Fn(Time) -> bool + Send + Sync + 'static) {
+        assert!(self.shared.yield_condition.set(Box::new(condition)).is_ok(), "a driver has one yield condition");
+    }
+
     /// Returns the counts of inbound connections that never reached the engine.
     pub fn get_accept_statistics(&self) -> AcceptStatistics {
         self.shared.access_state(None, |state, _| state.accept_statistics)

@@ -154,6 +154,8 @@ pub(crate) struct Shared<E> {
     pub job: Arc<Job>,
     /// Runs after each access, without the lock.
     pub epilogue: OnceLock<Box<dyn Fn() + Send + Sync>>,
+    /// While it holds, a worker yields its processor after each access.
+    pub yield_condition: OnceLock<Box<dyn Fn(Time) -> bool + Send + Sync>>,
     /// Not `parking_lot`'s, whose waiter calls `sched_yield`, and then loses its core for a time slice of another thread.
     state: Mutex<State<E>>,
     wakers: Vec<Waker>,
@@ -177,6 +179,7 @@ impl<E: Engine> Shared<E> {
             resolver: Resolver::default(),
             job: options.job.clone(),
             epilogue: OnceLock::new(),
+            yield_condition: OnceLock::new(),
             state: Mutex::new(State {
                 engine: SegmentLimiter::new(engine),
                 accept_statistics: AcceptStatistics::default(),
@@ -274,6 +277,9 @@ impl<E: Engine> Shared<E> {
         self.epilogue.get().inspect(|epilogue| epilogue());
         for (_, waker) in self.wakers.iter().enumerate().filter(|(index, _)| wake_mask & (1 << index) != 0) {
             waker.wake().expect("an eventfd accepts a write");
+        }
+        if caller.worker.is_some() && self.yield_condition.get().is_some_and(|condition| condition(now)) {
+            std::thread::yield_now();
         }
         result
     }

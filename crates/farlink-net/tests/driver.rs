@@ -231,6 +231,18 @@ fn caller_writes_control_frames_itself_and_never_bulk_frames() {
     assert!(!(0..20).any(|_| is_written_by_caller(&clients[1])));
 }
 
+#[test]
+fn only_the_threads_of_the_driver_evaluate_the_yield_condition() {
+    let (server, address) = start_server(false);
+    let (sender, thread_names) = mpsc::channel();
+    server.set_yield_condition(move |_| sender.send(std::thread::current().name().map(String::from)).is_ok());
+    let client = start_client(address, 1, Lane::Control);
+    client.with_engine(|engine, _| engine.send_frames(ConnectionId(0), create_frames(0, 20)));
+    wait_for_engine(&server, |engine| engine.count_received_frames() == 20);
+    let names = Vec::from_iter(thread_names.try_iter().flatten());
+    assert!(!names.is_empty() && names.iter().all(|name| name.starts_with("farlink-")), "{names:?}");
+}
+
 /// Transfers frames on `count` bulk connections, and checks that as many bulk threads start meanwhile.
 fn check_standby_threads(count: usize) {
     let (_server, address) = start_server(true);

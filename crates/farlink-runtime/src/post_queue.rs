@@ -20,6 +20,11 @@ const DRAIN_INTERVAL: Duration = Duration::from_micros(250);
 const MAX_PAUSE_DURATION: Duration = Duration::from_millis(20);
 /// A thread that finds this many entries drains them itself. That bounds their memory, and the time under the engine's lock.
 pub(crate) const MAX_ENTRY_COUNT: usize = 8192;
+/// After this many entries, the posting thread precedes the rank's other threads on a busy core: the program neither sends nor
+/// receives a control message before its burst ends (journal/processor-waits.md).
+const MIN_PRIORITY_ENTRY_COUNT: usize = 512;
+/// That ends after this time even if the burst does not, because those threads also send the heartbeats.
+const MAX_PRIORITY_DURATION: Duration = Duration::from_millis(250);
 
 /// The state of the posting threads.
 pub(crate) struct Producer<T> {
@@ -50,23 +55,28 @@ struct Consumer<T> {
     drained_count: u32,
     /// The queue closes at this time, unless an interval has the rate of a burst.
     burst_end: Time,
+    /// The entries since the queue opened.
+    burst_count: usize,
 }
 
-/// Every method but `is_open`, `lock_producer` and `record_return` needs the engine's lock.
+/// Every method but `is_open`, `has_producer_priority`, `lock_producer` and `record_return` needs the engine's lock.
 pub(crate) struct PostQueue<T> {
     /// Absent while the queue is closed.
     producer: Mutex<Option<Producer<T>>>,
     is_open: AtomicBool,
     /// When the last direct post returned.
     return_time: AtomicU64,
+    /// The end of `MAX_PRIORITY_DURATION`, or 0 outside of a long burst.
+    priority_end: AtomicU64,
     consumer: Mutex<Consumer<T>>,
 }
 
 impl<T> Default for PostQueue<T> {
     fn default() -> Self {
-        let (batch, lead, deadline, drained_count, burst_end) = Default::default();
-        let consumer = Mutex::new(Consumer { batch, lead, deadline, drained_count, burst_end });
-        Self { producer: Mutex::new(None), is_open: AtomicBool::new(false), return_time: AtomicU64::new(0), consumer }
+        let (batch, lead, deadline, drained_count, burst_end, burst_count, return_time, priority_end) =
+            Default::default();
+        let consumer = Mutex::new(Consumer { batch, lead, deadline, drained_count, burst_end, burst_count });
+        Self { producer: Mutex::new(None), is_open: AtomicBool::new(false), return_time, priority_end, consumer }
     }
 }
 
@@ -75,6 +85,12 @@ impl<T> PostQueue<T> {
     #[inline]
     pub fn is_open(&self) -> bool {
         self.is_open.load(Ordering::Acquire)
+    }
+
+    /// Returns whether the rank's other threads should yield their processors to the posting thread at `now`.
+    #[inline]
+    pub fn has_producer_priority(&self, now: Time) -> bool {
+        now.0 < self.priority_end.load(Ordering::Relaxed)
     }
 
     /// Lets the caller append one entry, unless the queue is closed or full.
@@ -117,6 +133,11 @@ impl<T> PostQueue<T> {
         let producer = guard.as_mut().expect("the queue is open");
         std::mem::swap(&mut producer.entries, &mut consumer.batch);
         consumer.drained_count += consumer.batch.len() as u32;
+        let previous_count = consumer.burst_count;
+        consumer.burst_count += consumer.batch.len();
+        if (previous_count..consumer.burst_count).contains(&MIN_PRIORITY_ENTRY_COUNT) {
+            self.priority_end.store((now + MAX_PRIORITY_DURATION).0, Ordering::Relaxed);
+        }
         if now >= consumer.deadline {
             let count = std::mem::take(&mut consumer.drained_count);
             if count * MAX_POST_INTERVAL >= DRAIN_INTERVAL {
@@ -143,7 +164,8 @@ impl<T> PostQueue<T> {
             let mut entries = self.producer.lock().take().expect("the queue is open").entries;
             post(entries.drain(..));
             let mut consumer = self.consumer.lock();
-            (consumer.batch, consumer.lead) = (Vec::new(), Duration::ZERO);
+            (consumer.batch, consumer.lead, consumer.burst_count) = (Vec::new(), Duration::ZERO, 0);
+            self.priority_end.store(0, Ordering::Relaxed);
             self.is_open.store(false, Ordering::Release);
         }
     }
@@ -193,6 +215,22 @@ mod tests {
         assert_eq!(drain_entries(resume_time), Some(resume_time + DRAIN_INTERVAL));
         assert_eq!(drain_entries(START + MAX_PAUSE_DURATION), None);
         assert_eq!(posted, [0, 1]);
+    }
+
+    #[test]
+    fn producer_of_a_long_burst_has_priority_until_the_limit_or_the_end_of_the_burst() {
+        let (queue, limit) = (create_open_queue(), START + MAX_PRIORITY_DURATION);
+        let post_entries = |count, now| {
+            (0..count).for_each(|entry| _ = push_entry(&queue, entry));
+            queue.drain_entries(now, |_| ()).unwrap();
+            queue.has_producer_priority(now)
+        };
+        assert!(!post_entries(MIN_PRIORITY_ENTRY_COUNT, START));
+        assert!(post_entries(1, START));
+        assert!(post_entries(MAX_ENTRY_COUNT, limit - DRAIN_INTERVAL));
+        assert!(!post_entries(MAX_ENTRY_COUNT, limit));
+        queue.close_queue(|_| ());
+        assert!(!queue.has_producer_priority(START));
     }
 
     #[test]

@@ -301,6 +301,8 @@ impl WideAreaEndpoint {
 
         let epilogue_shared = shared.clone();
         driver.set_epilogue(move || epilogue_shared.wake_threads());
+        let yield_shared = shared.clone();
+        driver.set_yield_condition(move |now| yield_shared.post_queue.has_producer_priority(now));
 
         let site = &job.sites[job.find_site_of_rank(rank)];
         let mut result = None;
