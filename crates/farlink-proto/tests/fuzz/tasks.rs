@@ -157,31 +157,3 @@ fn failed_send_completes_only_after_the_task_that_reads_it() {
     cluster.ranks[0].finish_task(copy);
     assert!(has_completion(&mut cluster));
 }
-
-#[test]
-fn tasks_copy_the_small_messages_that_the_receiver_defers() {
-    const SEND_COUNT: usize = 400;
-    let job = Job { receive_buffer: 1 << 20, compression: false, ..Job::new("deferral", "unused") };
-    let mut cluster = Cluster::from_job(job, "1 Gbps");
-    cluster.run_for(Duration::from_secs(2));
-    cluster.tasks = Some(Default::default());
-    (0..SEND_COUNT).for_each(|_| _ = cluster.post_send((0, 0), SendMode::Standard, vec![1; 32 << 10]));
-    let count_completions = |cluster: &mut Cluster| {
-        let events = std::iter::from_fn(|| cluster.ranks[0].poll_event());
-        events.filter(|event| matches!(event, RankEvent::SendCompleted { result: Ok(()), .. })).count()
-    };
-    let (mut engine_count, mut task_count) = (0, 0);
-    for _ in 0..MAX_STEP_COUNT {
-        cluster.run_step(|_| ());
-        engine_count += count_completions(&mut cluster);
-        for (rank, task) in cluster.tasks.replace(Default::default()).unwrap() {
-            cluster.ranks[rank].finish_task(task);
-        }
-        task_count += count_completions(&mut cluster);
-        if engine_count + task_count == SEND_COUNT {
-            break;
-        }
-    }
-    // The engine copies the first and the last MiB of the backlog, and one MiB fits the receiver's buffer.
-    assert!(engine_count <= 100 && engine_count + task_count == SEND_COUNT, "{engine_count} and {task_count} sends");
-}

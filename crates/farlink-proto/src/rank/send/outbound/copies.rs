@@ -17,10 +17,6 @@ pub(super) const COPIED_TAIL_LENGTH: u64 = 16 << 20;
 /// page faults take longer than the acknowledgments.
 const MAX_FINAL_COPY_BYTES: u64 = 12 << 20;
 
-/// From this length on, a task copies a deferred message. One read can defer hundreds, and their copies with the page faults
-/// would hold the engine for tens of milliseconds (journal/processor-waits.md).
-const MIN_DEFERRED_TASK_LENGTH: u64 = 4 << 10;
-
 /// The transmitted messages whose copies wait for the end of the pair's backlog. In a long transfer their
 /// acknowledgments come first, which saves a pass over every byte.
 #[derive(Default)]
@@ -58,10 +54,9 @@ impl Message {
             }
             return;
         }
-        let is_refused = self.is_deferred || self.is_matched;
         if let Some(pieces) = retained {
             self.replace_source(resources, Source::Pieces(pieces.into()));
-        } else if length < if is_refused { MIN_DEFERRED_TASK_LENGTH } else { MIN_TASK_LENGTH } {
+        } else if length < MIN_TASK_LENGTH {
             self.replace_source(resources, self.source.copy_range(&self.class.layout, range));
         } else {
             let (source, layout) = (self.source.clone(), self.class.layout.clone());
