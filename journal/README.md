@@ -61,6 +61,7 @@ Decisions:
 - [The processor cost of a small message](small-message-cost.md)
 - [A queue for bursts of posts](post-queue.md)
 - [Posting on busy cores](posting-on-busy-cores.md)
+- [Control messages that wait for processors](processor-waits.md)
 - [Short messages overtake a backlog](overtaking.md)
 - [Bursts on the control lane](control-lane-bursts.md)
 - [The tail of control latency](control-latency.md)

@@ -54,7 +54,7 @@ all in 240 native barriers, a view has 6.6 kB. Building it took 8 ms under the e
 ## Saying why a run was slow
 
 The ranks for which the others wait are those that are blocked least. `Waiting` cannot show that, because it counts a posted receive during computation.
-Timing each call would cost two clock readings a call, so the blocked time is sampled: at random intervals around 50 ms, growing to 1 s after 400 s.
+Timing each call would cost two clock readings a call, so the blocked time is sampled: at random intervals around 50 ms, growing to 1 s after 400 s, and [longer on a crowded host](processor-waits.md).
 A cause needs 10% of the run, and three standard deviations of the sampling. Relays sample whether the link is down or has a backlog, and what limits it.
 
 A site that only receives would make the sender look late by the time of the transfer, so that is subtracted. The first version also explained a
