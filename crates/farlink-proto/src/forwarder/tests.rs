@@ -48,6 +48,7 @@ fn create_frame(transmission: Option<u64>) -> Frame {
         transmission,
         lane: Lane::Control,
         is_redundant: false,
+        is_urgent: false,
         failure_count: 0,
         saved_length: 0,
     };

@@ -394,10 +394,11 @@ impl Pair {
     pub fn plan_bulk_frame(
         &mut self,
         resources: &mut PairResources,
-        context: TransmitContext,
+        mut context: TransmitContext,
         capacity: u64,
         (policy, is_urgent): (FramePolicy, bool),
     ) -> (PlannedFrame, Option<Time>) {
+        context.route.is_urgent = is_urgent;
         let batch = self.outbound.take_chunks(resources, capacity, policy, is_urgent);
         self.plan_frame(resources, context, (Transfer::default(), batch), None)
     }
@@ -465,6 +466,7 @@ mod tests {
             transmission: None,
             lane,
             is_redundant: false,
+            is_urgent: false,
             failure_count: 0,
             saved_length: 0,
         };

@@ -49,6 +49,8 @@ pub(crate) struct Route {
     pub lane: Lane,
     /// Whether relays copy the frame to each of their control connections.
     pub is_redundant: bool,
+    /// Whether the frame has only urgent payloads, which pass a relay's queue. It applies only to [`Lane::Bulk`].
+    pub is_urgent: bool,
     /// The sender's consecutive timeouts on this lane, or those of a frame that this one acknowledges. Relays vary the
     /// path with it, because only ranks notice a relay that damages payloads.
     pub failure_count: u32,
@@ -58,7 +60,14 @@ pub(crate) struct Route {
 
 /// A [`Route`] on the wire, where [`RunKey::UNNAMED`] takes no byte.
 #[derive(Serialize, Deserialize)]
-struct EncodedRoute(#[serde(with = "postcard::fixint::le")] u64, [u32; 2], Option<u64>, Lane, Scope, [u32; 2]);
+struct EncodedRoute(#[serde(with = "postcard::fixint::le")] u64, [u32; 2], Option<u64>, Class, Scope, [u32; 2]);
+
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+enum Class {
+    Control,
+    Bulk,
+    UrgentBulk,
+}
 
 #[derive(Serialize, Deserialize)]
 enum Scope {
@@ -77,6 +86,7 @@ impl From<Route> for EncodedRoute {
             transmission,
             lane,
             is_redundant,
+            is_urgent,
             failure_count,
             saved_length,
         } = route;
@@ -85,20 +95,38 @@ impl From<Route> for EncodedRoute {
             (RunKey::UNNAMED, true) => Scope::Redundant,
             _ => Scope::Named { run_key, is_redundant },
         };
-        Self(run_id, [source, destination], transmission, lane, scope, [failure_count, saved_length])
+        let class = match (lane, is_urgent) {
+            (Lane::Control, _) => Class::Control,
+            (Lane::Bulk, false) => Class::Bulk,
+            (Lane::Bulk, true) => Class::UrgentBulk,
+        };
+        Self(run_id, [source, destination], transmission, class, scope, [failure_count, saved_length])
     }
 }
 
 impl From<EncodedRoute> for Route {
     fn from(route: EncodedRoute) -> Self {
-        let EncodedRoute(run_id, [source, destination], transmission, lane, scope, [failure_count, saved_length]) =
+        let EncodedRoute(run_id, [source, destination], transmission, class, scope, [failure_count, saved_length]) =
             route;
         let (run_key, is_redundant) = match scope {
             Scope::Single => (RunKey::UNNAMED, false),
             Scope::Redundant => (RunKey::UNNAMED, true),
             Scope::Named { run_key, is_redundant } => (run_key, is_redundant),
         };
-        Self { run_id, run_key, source, destination, transmission, lane, is_redundant, failure_count, saved_length }
+        let (lane, is_urgent) =
+            (if class == Class::Control { Lane::Control } else { Lane::Bulk }, class == Class::UrgentBulk);
+        Self {
+            run_id,
+            run_key,
+            source,
+            destination,
+            transmission,
+            lane,
+            is_redundant,
+            is_urgent,
+            failure_count,
+            saved_length,
+        }
     }
 }
 
@@ -342,6 +370,7 @@ impl Route {
             transmission: None,
             lane: Lane::Control,
             is_redundant: true,
+            is_urgent: false,
             failure_count: 0,
             saved_length: 0,
         }

@@ -133,6 +133,7 @@ impl Transmitter {
             transmission: None,
             lane,
             is_redundant: false,
+            is_urgent: false,
             failure_count: pair.get_failure_count(lane),
             saved_length: 0,
         };

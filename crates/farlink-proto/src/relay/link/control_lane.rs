@@ -263,6 +263,7 @@ mod tests {
             transmission,
             lane: Lane::Control,
             is_redundant: false,
+            is_urgent: false,
             failure_count: 0,
             saved_length: 0,
         }

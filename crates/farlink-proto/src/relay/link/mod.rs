@@ -9,6 +9,7 @@ mod dial_schedule;
 mod estimate;
 mod fair_queue;
 mod feedback;
+mod frame_queue;
 mod limit;
 mod pacer;
 mod padding;

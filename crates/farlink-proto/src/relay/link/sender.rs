@@ -1,9 +1,9 @@
 //! Puts queued frames and padding on streams: the pacer, and the choice of peer and stream.
 
-use std::collections::VecDeque;
 use std::time::Duration;
 
 use super::estimate::{LinkEstimate, MIN_CHUNK_LENGTH};
+use super::frame_queue::FrameQueue;
 use super::pacer::Pacer;
 use super::padding::PaddingSchedule;
 use super::peer::{PathCost, Peer};
@@ -38,8 +38,7 @@ enum Blockage {
 
 #[derive(Default)]
 pub(super) struct BulkSender {
-    queue: VecDeque<(Route, Frame)>,
-    queued_bytes: u64,
+    queue: FrameQueue,
     /// When the queue last fitted the rate.
     fit_time: Time,
     pacer: Pacer,
@@ -53,12 +52,11 @@ pub(super) struct BulkSender {
 
 impl BulkSender {
     pub fn get_queued_bytes(&self) -> u64 {
-        self.queued_bytes
+        self.queue.get_queued_bytes()
     }
 
     pub fn queue_frame(&mut self, route: Route, frame: Frame) {
-        self.queued_bytes += frame.get_length() as u64;
-        self.queue.push_back((route, frame));
+        self.queue.add_frame(route, frame);
     }
 
     /// Forgets the bytes that were paced at a far higher rate, and measures the link with the next frame.
@@ -75,16 +73,16 @@ impl BulkSender {
     }
 
     fn pop_frame(&mut self) -> Option<(Route, Frame)> {
-        self.queue.pop_front().inspect(|(_, frame)| self.queued_bytes -= frame.get_length() as u64)
+        self.queue.remove_frame(0)
     }
 
     /// Drops the frames that the link's present rate cannot carry in time. Their senders resend them in shorter chunks.
     pub fn discard_backlog(&mut self, now: Time, context: &mut Context, estimate: &LinkEstimate) {
         let limit = estimate.convert_to_bytes(MAX_BACKLOG).max(4 * estimate.get_grant_target());
-        if self.queued_bytes <= limit {
+        if self.queue.get_queued_bytes() <= limit {
             self.fit_time = now;
         }
-        while self.queued_bytes > limit
+        while self.queue.get_queued_bytes() > limit
             && (estimate.is_slow() || now - self.fit_time > MAX_BACKLOG)
             && let Some((route, _)) = self.pop_frame()
         {
@@ -110,7 +108,7 @@ impl BulkSender {
                 context.timers.schedule_timer(Timer::Pacer, send_time.max(self.write_time + MIN_TIMER_INTERVAL));
                 return estimate.get_controller_mut().record_backlog(true);
             }
-            let route = self.queue.front().map(|(route, _)| *route);
+            let route = self.queue.iter_entries().next().map(|(route, _)| *route);
             let (index, connection) = match (select_stream(context, estimate, peers, route), route) {
                 (Ok(stream), _) => stream,
                 (Err(Blockage::NoRoute), Some(route)) => {
@@ -151,15 +149,14 @@ impl BulkSender {
         if estimate.is_slow() || peer.compute_path_cost(estimate) != Some(PathCost::default()) {
             return None;
         }
-        let mut entries = self.queue.iter().take(MAX_LOOKAHEAD_COUNT).enumerate();
+        let mut entries = self.queue.iter_entries().take(MAX_LOOKAHEAD_COUNT).enumerate();
         let (index, (route, frame)) = entries.find(|(_, (route, _))| peer.get_session().can_deliver(route))?;
         let length = frame.get_length() as u64;
         // The path of a resend depends on its `failure_count`.
         if route.failure_count > 0 || write_length + length > estimate.get_chunk_length() {
             return None;
         }
-        self.queued_bytes -= length;
-        self.queue.remove(index)
+        self.queue.remove_frame(index)
     }
 
     /// Tests the paths of a fast link: a doubtful one with a chunk, and the idle streams of the others in turn.
