@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 
+use super::SEGMENT_OVERHEAD;
 use super::priority::Priority;
 use crate::SequenceMap;
 use crate::rank::resources::SMALL_MESSAGE_LENGTH;
@@ -20,6 +21,8 @@ const MAX_BURST_LENGTH: u64 = MIN_BACKLOG_COUNT as u64 * SMALL_MESSAGE_LENGTH;
 pub(super) struct BulkQueue {
     small: SequenceMap<Option<Priority>>,
     large: SequenceMap<Option<Priority>>,
+    /// The sum of the lengths of the messages in `small`.
+    small_length: u64,
     /// The messages of `small` that have a priority.
     prioritized: BTreeSet<(Priority, u64)>,
     /// The bytes that were transmitted for their priority, less those of other transmissions since.
@@ -32,11 +35,13 @@ impl BulkQueue {
     pub fn add_message(&mut self, sequence: u64, message_length: u64, priority: Option<Priority>) {
         let queue = if message_length > SMALL_MESSAGE_LENGTH { &mut self.large } else { &mut self.small };
         queue.insert(sequence, priority);
+        self.small_length += if message_length > SMALL_MESSAGE_LENGTH { 0 } else { message_length };
         self.prioritized.extend(priority.map(|priority| (priority, sequence)));
     }
 
-    pub fn remove_message(&mut self, sequence: u64) {
+    pub fn remove_message(&mut self, sequence: u64, message_length: u64) {
         if let Some(priority) = self.small.remove(&sequence) {
+            self.small_length -= message_length;
             priority.inspect(|priority| _ = self.prioritized.remove(&(*priority, sequence)));
         } else if self.large.remove(&sequence).is_some() && self.large.is_empty() {
             self.overtaking_length = 0;
@@ -48,13 +53,12 @@ impl BulkQueue {
     }
 
     /// Returns the next message and about the bytes of its burst, if it is small, and has a priority or few followers.
-    /// `backlog` is the length of all messages.
-    pub fn estimate_next_burst(&self, backlog: u64) -> Option<(u64, u64)> {
+    pub fn estimate_next_burst(&self) -> Option<(u64, u64)> {
         match self.get_prioritized_message() {
             Some((Priority::ShortBurst(logarithm), sequence)) => Some((sequence, 1 << logarithm)),
             Some((Priority::LongBurst(_), sequence)) => Some((sequence, MAX_BURST_LENGTH)),
             None => {
-                let length = backlog.min(self.small.len() as u64 * SMALL_MESSAGE_LENGTH);
+                let length = self.small_length + self.small.len() as u64 * SEGMENT_OVERHEAD;
                 let next =
                     (!self.small.is_empty() && length <= MAX_BURST_LENGTH).then(|| self.get_next_message())??;
                 self.small.contains_key(&next).then_some((next, length))

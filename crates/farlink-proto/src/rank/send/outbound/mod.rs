@@ -167,7 +167,7 @@ impl Outbound {
     /// Returns about the bytes of the small messages that are next on the bulk lane, if they are no part of a long backlog.
     /// They are then *urgent*, and pass the rank's other pairs too.
     pub fn estimate_urgent_length(&self) -> Option<u64> {
-        let (sequence, length) = self.bulk_queue.estimate_next_burst(self.backlog)?;
+        let (sequence, length) = self.bulk_queue.estimate_next_burst()?;
         // One that waits for the encoder would leave uncompressed.
         (self.compressible_count == 0 || self.messages[&sequence].pipeline.is_none()).then_some(length)
     }
@@ -352,7 +352,7 @@ impl Outbound {
         self.backlog = self.backlog - old_backlog + backlog;
         match (old_backlog, backlog) {
             (0, 1..) => self.bulk_queue.add_message(sequence, message.length, message.priority),
-            (1.., 0) => self.bulk_queue.remove_message(sequence),
+            (1.., 0) => self.bulk_queue.remove_message(sequence, message.length),
             _ => {}
         }
         if message.is_envelope_acknowledged && !was_acknowledged {
@@ -370,7 +370,7 @@ impl Outbound {
     pub fn remove_message(&mut self, resources: &mut PairResources, sequence: u64, result: Result<(), Error>) {
         let Some(message) = self.messages.remove(&sequence) else { return };
         self.backlog -= message.get_backlog();
-        self.bulk_queue.remove_message(sequence);
+        self.bulk_queue.remove_message(sequence, message.length);
         self.envelope_queue.remove(&message.get_queue_key());
         self.unacknowledged_envelope_count -= usize::from(!message.is_envelope_acknowledged);
         resources.outstanding_send_count -= 1;
@@ -505,9 +505,9 @@ impl Outbound {
         is_urgent: bool,
     ) -> Batch {
         let mut batch = Batch::default();
-        self.append_chunks(resources, &mut batch, (capacity, policy), Self::find_overtaking_chunk);
+        self.append_chunks(resources, &mut batch, (capacity, policy, is_urgent), Self::find_overtaking_chunk);
         self.append_bulk_envelopes(resources, &mut batch, capacity);
-        self.append_chunks(resources, &mut batch, (capacity, policy), |outbound| {
+        self.append_chunks(resources, &mut batch, (capacity, policy, is_urgent), |outbound| {
             outbound.bulk_queue.get_next_message().filter(|_| !is_urgent || outbound.estimate_urgent_length().is_some())
         });
         batch
@@ -523,7 +523,7 @@ impl Outbound {
         &mut self,
         resources: &mut PairResources,
         batch: &mut Batch,
-        (capacity, policy): (u64, FramePolicy),
+        (capacity, policy, is_urgent): (u64, FramePolicy, bool),
         select_message: impl Fn(&Self) -> Option<u64>,
     ) {
         let mut room = capacity.saturating_sub(batch.compute_length());
@@ -538,8 +538,11 @@ impl Outbound {
                 next = message.take_chunk(room, batch.segment_ranges.is_empty(), policy);
             });
             let Some((range, encoded)) = next else { break };
-            let message_length = self.messages[&sequence].length;
-            self.bulk_queue.record_chunk(sequence, message_length, range.end - range.start, is_prioritized);
+            // The rank limits urgent frames. A pair that had used up its own share would wait for the rank's rotation.
+            if !is_urgent {
+                let message_length = self.messages[&sequence].length;
+                self.bulk_queue.record_chunk(sequence, message_length, range.end - range.start, is_prioritized);
+            }
             self.append_segment(resources, batch, (sequence, range), encoded);
             room = capacity.saturating_sub(batch.compute_length());
         }
