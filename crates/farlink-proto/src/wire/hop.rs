@@ -232,6 +232,8 @@ pub(crate) struct LinkReport {
     pub acknowledgment_ages: [Option<Duration>; 2],
     /// The time since this relay or one of that site had no room for a control frame between them.
     pub overflow_age: Option<Duration>,
+    /// Whether this relay's control frames have lately exceeded their part of the link.
+    pub is_control_lane_busy: bool,
     /// The latest that any relay of the other site has reported.
     pub contact: ContactAges,
 }

@@ -49,7 +49,8 @@ pub(crate) struct Route {
     pub lane: Lane,
     /// Whether relays copy the frame to each of their control connections.
     pub is_redundant: bool,
-    /// Whether the frame has only urgent payloads, which pass a relay's queue. It applies only to [`Lane::Bulk`].
+    /// Whether the frame passes a relay's queue of bulk frames. On [`Lane::Control`] it marks the second copy of a long
+    /// first attempt, which may join that queue.
     pub is_urgent: bool,
     /// The sender's consecutive timeouts on this lane, or those of a frame that this one acknowledges. Relays vary the
     /// path with it, because only ranks notice a relay that damages payloads.
@@ -62,10 +63,11 @@ pub(crate) struct Route {
 #[derive(Serialize, Deserialize)]
 struct EncodedRoute(#[serde(with = "postcard::fixint::le")] u64, [u32; 2], Option<u64>, Class, Scope, [u32; 2]);
 
-#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Serialize, Deserialize)]
 enum Class {
     Control,
     Bulk,
+    UrgentControl,
     UrgentBulk,
 }
 
@@ -96,7 +98,8 @@ impl From<Route> for EncodedRoute {
             _ => Scope::Named { run_key, is_redundant },
         };
         let class = match (lane, is_urgent) {
-            (Lane::Control, _) => Class::Control,
+            (Lane::Control, false) => Class::Control,
+            (Lane::Control, true) => Class::UrgentControl,
             (Lane::Bulk, false) => Class::Bulk,
             (Lane::Bulk, true) => Class::UrgentBulk,
         };
@@ -113,8 +116,12 @@ impl From<EncodedRoute> for Route {
             Scope::Redundant => (RunKey::UNNAMED, true),
             Scope::Named { run_key, is_redundant } => (run_key, is_redundant),
         };
-        let (lane, is_urgent) =
-            (if class == Class::Control { Lane::Control } else { Lane::Bulk }, class == Class::UrgentBulk);
+        let (lane, is_urgent) = match class {
+            Class::Control => (Lane::Control, false),
+            Class::Bulk => (Lane::Bulk, false),
+            Class::UrgentControl => (Lane::Control, true),
+            Class::UrgentBulk => (Lane::Bulk, true),
+        };
         Self {
             run_id,
             run_key,

@@ -14,14 +14,14 @@ use crate::rank::pair::{Pair, TransmitContext};
 use crate::rank::pair_table::{PairTable, Selection};
 use crate::rank::resources::PairResources;
 use crate::rank::send::batching::{Batcher, Output};
-use crate::rank::send::inline_budget::InlineBudget;
+use crate::rank::send::inline_budget::{InlineBudget, MAX_SHORT_LENGTH};
 use crate::rank::send::short::NewSend;
 use crate::rank::task::{MIN_TASK_LENGTH, Work};
 use crate::rank::timers::{Timer, Timers};
 use crate::wire::frame::MAX_PAYLOAD_LENGTH;
 use crate::wire::hop::{RankMessage, encode_hop_message};
 use crate::wire::routed::{JoinMessage, Route};
-use crate::{ConnectionId, Lane, RankSet, Time};
+use crate::{ConnectionId, Frame, Lane, RankSet, Time};
 
 /// The remainder of a grant below this length is not used.
 const MIN_GRANT_LENGTH: u32 = 1024;
@@ -67,11 +67,17 @@ fn is_bulk_route(now: Time, connections: &RelayConnections, relay_index: usize, 
     compute_cost(relay_index).is_some_and(|cost| cost == PathCost::default() || Some(cost) == find_least_cost())
 }
 
+/// Returns `frame` with [`Route::is_urgent`] set.
+fn mark_urgent(frame: &Frame) -> Frame {
+    let route: Route = frame.decode_message().expect("the frame is routed");
+    Frame { metadata: frame.replace_prefix(&Route { is_urgent: true, ..route }).metadata, ..frame.clone() }
+}
+
 impl Transmitter {
     pub fn new(identity: Identity) -> Self {
         Self {
+            inline_budget: InlineBudget::new(identity.get_own_site().ranks.len() as u64),
             identity,
-            inline_budget: InlineBudget::default(),
             batcher: Batcher::default(),
             disruption_end: Time(0),
             check_time: Time(0),
@@ -81,14 +87,13 @@ impl Transmitter {
 
     pub fn add_message(&mut self, now: Time, pairs: &mut PairTable, connections: &RelayConnections, send: NewSend) {
         let (peer, channel, length) = send.describe_message();
-        let compute_rank_capacity =
-            || connections.get_link_report(peer).capacity / self.identity.get_own_site().ranks.len() as u64;
-        let try_inline = || self.inline_budget.try_consume(now, channel, length, compute_rank_capacity);
+        let try_inline = || self.inline_budget.try_consume(now, channel, length, || connections.get_link_report(peer));
         if pairs.resources.outstanding_send_count == 0 {
             self.batcher.end_control_flood();
         }
         pairs.open_pair(peer);
         pairs.update_pair(peer, |pair, resources| pair.outbound.add_message(now, resources, send, try_inline));
+        self.inline_budget.record_payload(now, length);
     }
 
     /// Wakes the connections for the pairs' new output, or leaves that to `Timer::Batch`.
@@ -190,9 +195,13 @@ impl Transmitter {
                 resources.control_windows[pair.site].estimate_delay(connections.get_link_report(peer).round_trip_time);
             let context =
                 self.create_context(now, connections, (relay_index, Lane::Control), (peer, pair), expected_delay);
+            let is_first_attempt = turn.is_some() && context.route.failure_count == 0;
             let (frame, copy_count, deadline) = pair.build_control_frame(resources, context, turn);
-            for (_, _, relay_index) in candidates.iter().take(copy_count) {
-                connections.send_control_frame(now, *relay_index, frame.clone(), timers);
+            connections.send_control_frame(now, relay_index, frame.clone(), timers);
+            for (_, _, relay_index) in candidates.iter().take(copy_count).skip(1) {
+                let is_urgent = is_first_attempt && frame.get_length() as u64 > MAX_SHORT_LENGTH;
+                let copy = if is_urgent { mark_urgent(&frame) } else { frame.clone() };
+                connections.send_control_frame(now, *relay_index, copy, timers);
             }
             timers.schedule_timer(Timer::Resend, deadline);
             true

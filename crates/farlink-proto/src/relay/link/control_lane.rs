@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use super::control_load::WindowModel;
 use super::control_spill::{ControlSpill, has_idle_streams};
 use super::estimate::LinkEstimate;
 use super::fair_queue::FairQueue;
@@ -75,6 +76,7 @@ pub(super) struct ControlLane {
     flush_time: Time,
     pacer: Pacer,
     spill: ControlSpill,
+    window_model: WindowModel,
     /// The number of the last frame that had copies.
     hop_sequence: u64,
 }
@@ -140,6 +142,12 @@ impl ControlLane {
         *self = Self { hop_sequence: self.hop_sequence, overflow_time: self.overflow_time, ..Self::default() };
     }
 
+    /// Returns whether a frame of `length` bytes would wait for the slow start of its connection.
+    pub fn exceeds_window(&mut self, now: Time, estimate: &LinkEstimate, length: u64) -> bool {
+        let length = length + self.queued_bytes.iter().sum::<u64>();
+        !self.window_model.has_room(now, estimate.get_measurement().round_trip_time, length)
+    }
+
     /// Returns how long the rate limit delays a frame that is queued now.
     pub fn compute_wait(&self, estimate: &LinkEstimate) -> Duration {
         Duration::from_secs_f64(self.queued_bytes.iter().sum::<u64>() as f64 / estimate.get_control_rate())
@@ -200,7 +208,9 @@ impl ControlLane {
                 if let Some(stream) = stream {
                     // Like padding, it needs no notice of its loss, and a drain does not wait for it.
                     peer.get_streams_mut().send_frame(now, context, stream, frame, None);
-                } else if !self.send_frame(context, peer, frame, is_redundant) {
+                } else if self.send_frame(context, peer, frame, is_redundant) {
+                    self.window_model.add_frame(now, estimate.get_measurement().round_trip_time, length);
+                } else {
                     self.record_overflow(now, context);
                 }
                 peer_indexes.extend((!peer_indexes.contains(&peer_index)).then_some(peer_index));

@@ -4,6 +4,7 @@
 //! throughput, and at worst a stall.
 
 mod control_lane;
+mod control_load;
 mod control_spill;
 mod dial_schedule;
 mod estimate;
@@ -27,6 +28,7 @@ mod transport;
 use std::time::Duration;
 
 use self::control_lane::ControlLane;
+use self::control_load::ShareMeter;
 use self::dial_schedule::DialSchedule;
 use self::estimate::LinkEstimate;
 use self::limit::LimitMeter;
@@ -86,6 +88,7 @@ pub(crate) struct SiteLink {
     estimate: LinkEstimate,
     bulk: BulkSender,
     control: ControlLane,
+    control_share: ShareMeter,
     transport: LinkTransport,
     /// The send time of the newest heartbeat that a peer has echoed, and of the newest confirmation of bulk bytes.
     echo_time: Time,
@@ -109,6 +112,7 @@ impl SiteLink {
             estimate: LinkEstimate::new(context, site),
             bulk: BulkSender::default(),
             control: ControlLane::default(),
+            control_share: ShareMeter::default(),
             transport: LinkTransport::new(context, site),
             echo_time: Time(0),
             progress_time: None,
@@ -169,6 +173,10 @@ impl SiteLink {
     /// Returns when a control frame in either direction last had no room.
     pub fn get_overflow_time(&self) -> Option<Time> {
         self.control.get_overflow_time().max(self.peer_overflow_time)
+    }
+
+    pub fn is_control_lane_busy(&self, now: Time) -> bool {
+        self.control_share.is_busy(now)
     }
 
     pub fn has_payload(&self) -> bool {
@@ -451,6 +459,19 @@ impl SiteLink {
         let Some((_, best)) = costs.clone().min_by_key(|(cost, _)| *cost) else {
             return context.statistics.dropped_frames += u64::from(route.run_id != JOIN_RUN_ID);
         };
+        let length = frame.get_length() as u64;
+        self.control_share.add_frame(now, length, self.estimate.get_rate());
+        // A control connection's window follows a new load only after several round trips, and a stream is late when
+        // processors are short. So the two copies take one each, but only until then.
+        if route.is_urgent
+            && self.bulk.get_queued_bytes() > 0
+            && !self.estimate.is_slow()
+            && self.control.exceeds_window(now, &self.estimate, length)
+        {
+            context.statistics.control_frames += 1;
+            self.queue_bulk_frame(context, route, frame);
+            return self.dispatch_frames(now, context);
+        }
         let mut others = costs.filter(|(_, index)| *index != best);
         let second = if route.failure_count >= PROBING_FAILURE_COUNT {
             (route.failure_count as usize).checked_rem(others.clone().count()).and_then(|index| others.nth(index))

@@ -160,6 +160,7 @@ impl ViewSources<'_> {
                 is_probe_overdue: self.prober.is_probe_overdue(now, site),
                 acknowledgment_ages,
                 overflow_age,
+                is_control_lane_busy: link.is_control_lane_busy(now),
                 contact,
             };
         }

@@ -1,0 +1,69 @@
+//! Control messages beside an exchange wait in no queue of its bulk data.
+
+mod seeds;
+
+use std::time::Duration;
+
+use farlink_scenario::Report;
+
+use self::seeds::{run_seeds, simulate_text};
+
+/// One and a half crossings. The relay's queue of bulk frames alone takes 40 ms.
+const MAX_LATENCY: Duration = Duration::from_millis(34);
+
+fn simulate_exchange(seed: u64, rank_count: u32, settings: &str, workload: &str) -> Report {
+    let site = format!(r#"ranks = {rank_count}, start_delay = "4s""#);
+    let text = format!(
+        r#"{settings}
+        site = [{{ name = "a", {site} }}, {{ name = "b", {site} }}]
+        workload = {{ exchanges = 1, {workload} }}"#
+    );
+    simulate_text(seed, &text)
+}
+
+fn expect_latency(report: &Report, percentile: usize, limit: Duration) {
+    let mut latencies = Vec::from_iter(report.measurements.control_latencies.iter().map(|sample| sample.latency));
+    latencies.sort();
+    let latency = latencies[latencies.len() * percentile / 100];
+    assert!(latency < limit, "percentile {percentile} of the control latencies is {latency:?}");
+}
+
+#[test]
+fn payloads_that_are_never_inline_pass_the_queue_of_the_relay() {
+    let workload = r#"bytes = "200 MB", pairs = 64, control_messages = 100, control_bytes = "12 KiB""#;
+    run_seeds(2, |seed| {
+        expect_latency(&simulate_exchange(seed, 32, r#"link.rate = "1 Gbps""#, workload), 90, MAX_LATENCY);
+    });
+}
+
+/// They need about ten initial congestion windows in each round trip.
+#[test]
+fn inline_payloads_wait_neither_for_fields_nor_for_the_slow_start_of_a_control_connection() {
+    let workload =
+        r#"bytes = "200 MB", pairs = 64, shape = "surface-fields", control_messages = 700, control_bytes = "4 KiB""#;
+    run_seeds(2, |seed| {
+        let report = simulate_exchange(seed, 16, r#"link = { rate = "4 Gbps", mtu = 1500 }"#, workload);
+        expect_latency(&report, 90, MAX_LATENCY);
+    });
+}
+
+/// Each burst would otherwise need several turns of its pair among 32 with long messages.
+#[test]
+fn bursts_beside_long_messages_do_not_wait_for_the_rotation_of_the_pairs() {
+    let workload = r#"bytes = "300 MB", pairs = 1024, shape = "equal", messages_per_pair = 1, control_messages = 300,
+        control_bytes = "12 KiB", max_control_burst = 40"#;
+    run_seeds(2, |seed| {
+        let report = simulate_exchange(seed, 32, r#"link.rate = "1 Gbps""#, &workload.replace('\n', " "));
+        expect_latency(&report, 99, 3 * MAX_LATENCY);
+    });
+}
+
+#[test]
+fn small_fields_of_many_ranks_do_not_overflow_the_control_lane() {
+    let settings = "relay_memory = \"64 MiB\"\nlink.rate = \"2 Gbps\"";
+    let workload = r#"bytes = "300 MB", pairs = 400, shape = "surface-fields", control_messages = 0"#;
+    run_seeds(2, |seed| {
+        let counters = simulate_exchange(seed, 400, settings, workload).measurements.counters;
+        assert_eq!((counters["relay.dropped_frames"], counters["rank.resent_bytes"]), (0, 0), "seed {seed}");
+    });
+}
