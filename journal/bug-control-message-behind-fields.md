@@ -16,7 +16,7 @@ behind its pair's fields, behind their envelopes, in its rank's rotation of pair
 - A pair whose next payload has a priority, or is one of a few small ones, is **urgent**. Urgent pairs get half of their rank's grants before the rotation, the shortest first.
 
 The relay's rotation of ranks **remains**. The commit "Give urgent payloads a grant outside the relay's rotation" lets a rank ask for a short grant ahead of it, and is the last column below. A later commit withdraws it,
-because only a part of the simulator's tests had run with it. None had failed. It is worth restoring after a complete run.
+because only a part of the simulator's tests had run with it. None had failed. It is restored now, and [a later entry](control-queues.md) removes the remaining queues.
 
 ## Telling fields from control messages
 
