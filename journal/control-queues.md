@@ -72,4 +72,5 @@ At the limit of the budget, the copies take 5% of the link. A payload above 1 Ki
 
 **Still open.** Fields with a tag each delay a control message beyond the inline budget, as before. Fields of up to 8 KiB only, from every rank of a large site at once, still put 16 KiB a rank on the control lane.
 
-**Tests.** `crates/farlink-sim/tests/control_queues.rs`, and those of `frame_queue.rs`, `control_load.rs` and `inline_budget.rs`.
+**Tests.** The four scenarios of `crates/farlink-sim/tests/control_queues.rs` each miss their limit without these changes. `frame_queue.rs`, `control_load.rs` and `inline_budget.rs` have unit tests.
+Only those cover the report of a busy lane. The figures precede the limit of 2 KiB/s and the shorter burst, which apply above 128 ranks, and the simulated ones also moved the second copies of short frames.
