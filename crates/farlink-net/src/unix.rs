@@ -22,6 +22,8 @@ pub(crate) struct UnixTransport {
     unsent: bytes::Bytes,
     is_readable: bool,
     is_writable: bool,
+    /// Whether the end of the stream is pending. It raises no further event, so a short read must not stop reading.
+    is_ending: bool,
     /// Whether the socket is registered for writability. Unlike TCP, a Unix socket raises that event whenever its peer has
     /// read something, so a permanent registration would wake the owner after each write.
     has_write_interest: bool,
@@ -34,10 +36,10 @@ impl UnixTransport {
         if user != rustix::process::geteuid() {
             return Err(ConnectionError::Protocol(format!("the forwarder's socket is used by user {}", user.as_raw())));
         }
-        let (decoder, unsent, is_readable, is_writable, has_write_interest) = Default::default();
+        let (decoder, unsent, is_readable, is_writable, is_ending, has_write_interest) = Default::default();
         let mut socket = SectionSocket::new(socket);
         (socket.is_authenticated, socket.strips_headers) = (true, true);
-        Ok(Self { socket, is_bulk: false, decoder, unsent, is_readable, is_writable, has_write_interest })
+        Ok(Self { socket, is_bulk: false, decoder, unsent, is_readable, is_writable, is_ending, has_write_interest })
     }
 
     fn flush_bytes(&mut self) -> io::Result<()> {
@@ -49,7 +51,7 @@ impl UnixTransport {
                     ErrorKind::WouldBlock => self.is_writable = false,
                     // The peer's last frames may still be unread, so the end of input closes the connection.
                     ErrorKind::BrokenPipe | ErrorKind::ConnectionReset => {
-                        (self.is_writable, self.is_readable) = (false, true)
+                        (self.is_writable, self.is_readable, self.is_ending) = (false, true, true)
                     }
                     _ => return Err(error),
                 },
@@ -84,7 +86,8 @@ impl Transport for UnixTransport {
     }
 
     fn record_event(&mut self, event: &Event) {
-        self.is_readable |= event.is_readable() || event.is_read_closed() || event.is_error();
+        self.is_ending |= event.is_read_closed() || event.is_error();
+        self.is_readable |= event.is_readable() || self.is_ending;
         self.is_writable |= event.is_writable();
     }
 
@@ -126,6 +129,8 @@ impl Transport for UnixTransport {
             match self.socket.read(&mut scratch.input) {
                 Ok(0) => return Err(ConnectionError::Closed),
                 Ok(size) => {
+                    // On Linux, a short read from a stream socket shows that it is empty (epoll(7)).
+                    self.is_readable = self.socket.has_more_input() || self.is_ending;
                     let first_index = input.frames.len();
                     let result = input.decode_bytes(&mut self.decoder, &scratch.input[..size]);
                     self.socket.attach_sections(input, first_index).and(result)?;
@@ -216,6 +221,28 @@ mod tests {
             assert_eq!(count_events(&mut sender), 1);
             sender.transfer_records(&mut scratch, &mut Input::default()).unwrap();
             assert!(sender.can_write());
+        }
+    }
+
+    #[test]
+    fn short_read_is_the_last_one_unless_the_peer_has_closed() {
+        for is_closed in [false, true] {
+            let [mut sender, mut receiver] =
+                <[_; 2]>::from(UnixStream::pair().unwrap()).map(|socket| UnixTransport::new(socket).unwrap());
+            let (mut poll, mut events) = (Poll::new().unwrap(), Events::with_capacity(4));
+            receiver.register_sources(poll.registry(), Token(0)).unwrap();
+            let frames = [encode_operator_request(&Job::new("test", "unused"), 0, OperatorRequest::GetStatus)];
+            let (mut scratch, mut input) = (Scratch::default(), Input::default());
+            sender.is_writable = true;
+            (0..2).for_each(|_| sender.write_frames(&mut scratch, &frames).unwrap());
+            let _open_sender = (!is_closed).then_some(sender);
+            poll.poll(&mut events, Some(Duration::ZERO)).unwrap();
+            events.iter().for_each(|event| receiver.record_event(event));
+
+            receiver.transfer_records(&mut scratch, &mut input).unwrap();
+            assert_eq!((input.frames.len(), receiver.can_transfer()), (2, is_closed));
+            let result = receiver.transfer_records(&mut scratch, &mut input);
+            assert_eq!(matches!(result, Err(ConnectionError::Closed)), is_closed);
         }
     }
 
