@@ -52,6 +52,11 @@ impl Stream {
         self.samples.is_blocked
     }
 
+    /// See [`StreamSamples::window`].
+    pub fn get_window(&self) -> u64 {
+        self.samples.window
+    }
+
     fn is_stalled(&self, time: Time, timeout: Duration) -> bool {
         self.unconfirmed.get_bytes() > 0 && time - self.progress_time > timeout
     }

@@ -118,6 +118,11 @@ impl LossFilter {
         if self.periods.len() >= PERIOD_COUNT / 2 { self.random_loss } else { 0.0 }
     }
 
+    /// Returns the losses of the kept periods. Unlike `get_random_loss`, it includes those that are too rare for every period.
+    pub fn sum_lost_packets(&self) -> u64 {
+        self.periods.iter().map(|period| period.lost).sum()
+    }
+
     pub fn compute_mean_loss(&self) -> f64 {
         compute_mean_loss(self.periods.iter().copied())
     }

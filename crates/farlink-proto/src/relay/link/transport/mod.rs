@@ -56,6 +56,9 @@ const QUEUE_HOLD_DURATION: Duration = Duration::from_millis(200);
 const MIN_FULL_DELAY: Duration = Duration::from_millis(2);
 /// A relay's memory holds at least this many chunks that exceed `BIG_PACKET_LENGTH`. Each queue can exceed its budget by one.
 const MIN_CHUNK_COUNT: u64 = 128;
+/// Without BBR, such chunks need a link with at most this many recent losses. A sample that falls between a tail loss probe
+/// and the report of its duplicate counts one.
+const MAX_SPURIOUS_LOSS_COUNT: u64 = 1;
 /// One stream keeps this much in flight, with the kernel's default limit of 4 MiB on its send buffer.
 const DEFAULT_STREAM_WINDOW: f64 = 2e6;
 pub(super) const MAX_UNSCALED_WINDOW: u64 = 65_535;
@@ -309,7 +312,7 @@ impl LinkTransport {
         let is_inbound = self.udp_input_time.is_some_and(|time| now - time < UDP_INPUT_HOLD_DURATION);
         estimate.set_udp_traffic(UdpTraffic { is_outbound: self.uses_udp, is_inbound });
         peers.iter_mut().for_each(|peer| peer.get_streams_mut().set_policy(policy));
-        estimate.set_max_chunk_length(self.compute_max_chunk_length(context, estimate, policy));
+        estimate.set_max_chunk_length(self.compute_max_chunk_length(context, estimate, peers));
         self.uses_udp != old_choice.0
     }
 
@@ -386,17 +389,21 @@ impl LinkTransport {
         self.uses_udp = self.reason == TransportReason::TcpLimited;
     }
 
-    fn compute_max_chunk_length(&self, context: &Context, estimate: &LinkEstimate, policy: StreamPolicy) -> u64 {
-        if policy == StreamPolicy::Udp {
+    fn compute_max_chunk_length(&self, context: &Context, estimate: &LinkEstimate, peers: &[Peer]) -> u64 {
+        if self.policy == StreamPolicy::Udp {
             return UDP_CHUNK_LENGTH;
         }
-        let limit = if self.tcp_count.has_doubled() || policy != StreamPolicy::Tcp {
+        let limit = if self.tcp_count.has_doubled() || self.policy != StreamPolicy::Tcp {
             SMALL_CHUNK_LENGTH
-        } else if self.get_congestion_control() != Some(CongestionControl::Bbr) {
-            // A longer chunk takes several round trips in a window that a loss or an idle period has reduced.
-            BIG_PACKET_LENGTH as u64
         } else {
-            (context.budget.get_memory() / MIN_CHUNK_COUNT).clamp(BIG_PACKET_LENGTH as u64, MAX_PAYLOAD_LENGTH as u64)
+            // A longer chunk takes several round trips in a window that a loss or an idle period has reduced.
+            let window = match self.get_congestion_control() {
+                Some(CongestionControl::Bbr) => u64::MAX,
+                _ if self.loss.sum_lost_packets() > MAX_SPURIOUS_LOSS_COUNT => 0,
+                _ => compute_busy_window(peers),
+            };
+            let length = window.min(context.budget.get_memory() / MIN_CHUNK_COUNT);
+            length.clamp(BIG_PACKET_LENGTH as u64, MAX_PAYLOAD_LENGTH as u64)
         };
         (self.estimate_tcp_window(estimate) as u64).clamp(MIN_WINDOW_CHUNK_LENGTH, limit)
     }
@@ -417,6 +424,14 @@ impl LinkTransport {
 
 fn iter_live_peers(peers: &[Peer]) -> impl Iterator<Item = &Peer> + Clone {
     peers.iter().filter(|peer| peer.is_live() && !peer.is_rate_low())
+}
+
+/// Returns the mean congestion window of the TCP streams with unconfirmed bytes, or 0 if there are none.
+fn compute_busy_window(peers: &[Peer]) -> u64 {
+    let streams = iter_live_peers(peers).flat_map(|peer| peer.get_streams().iter_streams());
+    let busy_streams = streams.filter(|(_, stream)| !stream.uses_udp() && stream.get_unconfirmed_bytes() > 0);
+    let (count, sum) = busy_streams.fold((0, 0), |(count, sum), (_, stream)| (count + 1, sum + stream.get_window()));
+    sum.checked_div(count).unwrap_or(0)
 }
 
 /// Heartbeats that a slowed link has delayed still report the earlier delivery rate and an empty queue.

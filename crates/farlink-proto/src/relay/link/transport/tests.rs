@@ -85,3 +85,36 @@ fn udp_traffic_in_each_direction_selects_its_quic_window() {
     assert_eq!(list_udp_directions(BulkTransport::Auto, Some(UDP_INPUT_HOLD_DURATION / 2)), [false, true]);
     assert_eq!(list_udp_directions(BulkTransport::Auto, Some(UDP_INPUT_HOLD_DURATION)), [false, false]);
 }
+
+#[test]
+fn loss_based_tcp_has_long_chunks_only_with_large_windows_and_without_losses() {
+    let compute_length = |congestion_window, is_busy: bool, lost| {
+        let mut context = Context::create_example();
+        let (estimate, mut peer) = (LinkEstimate::new(&context, 1), Peer::new(2));
+        let mut transport = LinkTransport::new(&context, 1);
+        let heartbeat = PeerHeartbeat { sources: vec![peer.describe_source(Time(0), false)], ..Default::default() };
+        peer.handle_heartbeat(Time(0), &mut context, &estimate, heartbeat).unwrap();
+        let ([connection, unused_connection], streams) =
+            ([(); 2].map(|()| context.table.add_connection(Role::Answered)), peer.get_streams_mut());
+        streams.add_stream(Time(0), connection, 0, false);
+        streams.add_stream(Time(0), unused_connection, 2, false);
+        if is_busy {
+            streams.send_frame(Time(0), &mut context, connection, create_padding(400_000), None);
+        }
+        let tcp = Some(TcpSample {
+            congestion_window,
+            has_window_scaling: true,
+            has_unsent_bytes: false,
+            buffer_wait: Duration::ZERO,
+            delivery_rate: 0,
+            congestion_control: CongestionControl::LossBased,
+        });
+        streams.record_sample(connection, TransportSample { sent_packet_count: 0, lost_packet_count: 0, tcp });
+        transport.record_tcp_sample(tcp);
+        transport.loss.add_period(PacketCounts { sent: 1_000_000, lost });
+        transport.compute_max_chunk_length(&context, &estimate, &[peer])
+    };
+    let short_length = BIG_PACKET_LENGTH as u64;
+    assert_eq!([0, 1, 2].map(|lost| compute_length(1_600_000, true, lost)), [1_600_000, 1_600_000, short_length]);
+    assert_eq!([compute_length(100_000, true, 0), compute_length(1_600_000, false, 0)], [short_length; 2]);
+}
