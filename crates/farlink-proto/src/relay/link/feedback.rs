@@ -43,17 +43,16 @@ pub(super) fn update_estimate(now: Time, context: &Context, estimate: &mut LinkE
     let serving_siblings = siblings().map(|sources| sources.filter(|(_, source)| source.is_serving));
     let serving_siblings = serving_siblings.max_by_key(|sources| sources.clone().count()).into_iter().flatten();
     let sum_rate = |index| current_peers().map(|peer| peer.get_session().get_delivery_rate(index)).sum::<f64>();
-    let (own_rate, site_rate) =
-        (sum_rate(own_index), (0..context.job.sites[context.site].relays.len()).map(sum_rate).sum());
+    let source_rates = Vec::from_iter((0..context.job.sites[context.site].relays.len()).map(sum_rate));
+    let (own_rate, site_rate) = (source_rates[own_index], source_rates.iter().sum());
     let queue_delay = heartbeats().map(|heartbeat| heartbeat.queue_delay).min().unwrap_or_default();
     let sessions = current_peers().map(Peer::get_session).filter(|session| is_current(now, session));
     let link_queue_delay =
         sessions.filter_map(Session::get_heartbeat).map(|heartbeat| heartbeat.link_queue_delay).min();
     let round_duration = estimate.get_round_duration();
-    let streams = live_peers().flat_map(|peer| peer.get_streams().iter_streams()).map(|(_, stream)| stream);
-    let moving_streams =
-        streams.filter(|stream| now - stream.get_progress_time() < MAX_PROGRESS_ROUND_COUNT * round_duration);
-    let moving_bytes: u64 = moving_streams.map(|stream| stream.get_unconfirmed_bytes()).sum();
+    let sum_moving_bytes =
+        |peer: &Peer| peer.get_streams().sum_moving_bytes(now, MAX_PROGRESS_ROUND_COUNT * round_duration);
+    let moving_bytes: u64 = live_peers().map(sum_moving_bytes).sum();
     let held_bytes = heartbeats().map(|heartbeat| heartbeat.held_bytes).fold(0, u64::saturating_add);
     let feedback = Feedback {
         queue_delay: queue_delay.saturating_sub(context.get_scheduling_delay()),
@@ -64,7 +63,7 @@ pub(super) fn update_estimate(now: Time, context: &Context, estimate: &mut LinkE
         own_rate,
         unconfirmed_bytes: moving_bytes.saturating_sub(held_bytes).saturating_sub(4 * estimate.get_chunk_length()),
         site_rate,
-        sibling_rates: serving_siblings.map(|(index, _)| sum_rate(index)).collect(),
+        sibling_rates: serving_siblings.filter_map(|(index, _)| source_rates.get(index).copied()).collect(),
         sibling_capacity: siblings().flatten().map(|(_, source)| source.capacity).max().unwrap_or(0) as f64,
         is_after_outage: peers
             .iter()

@@ -105,6 +105,8 @@ struct BacklogSample {
 pub(in crate::relay::link) struct Streams {
     streams: BTreeMap<ConnectionId, Stream>,
     unconfirmed_bytes: u64,
+    /// No stream with unconfirmed bytes has an earlier `progress_time`.
+    min_progress_time: Time,
     /// The sum of the streams' `held_bytes`, and that of the streams that have been closed.
     held_bytes: u64,
     discarded_bytes: u64,
@@ -186,6 +188,16 @@ impl Streams {
 
     pub fn get_unconfirmed_bytes(&self) -> u64 {
         self.unconfirmed_bytes
+    }
+
+    /// Returns the unconfirmed bytes of the streams that have made progress within `timeout`. Each heartbeat of any peer
+    /// needs this for all of them, so it visits the streams only if one may have stalled (journal/relay-fixed-costs.md).
+    pub fn sum_moving_bytes(&self, now: Time, timeout: Duration) -> u64 {
+        if self.unconfirmed_bytes == 0 || now - self.min_progress_time < timeout {
+            return self.unconfirmed_bytes;
+        }
+        let moving_streams = self.streams.values().filter(|stream| now - stream.progress_time < timeout);
+        moving_streams.map(Stream::get_unconfirmed_bytes).sum()
     }
 
     /// Returns the bytes that have arrived from the peer, and wait for the repair of a lost packet.
@@ -309,6 +321,8 @@ impl Streams {
                 confirmation.stream_length = confirmation.stream_length.max(count - INITIAL_BYTE_COUNT);
             }
         }
+        let busy_streams = self.streams.values().filter(|stream| stream.unconfirmed.get_bytes() > 0);
+        self.min_progress_time = busy_streams.map(|stream| stream.progress_time).fold(now, Time::min);
         confirmation
     }
 
@@ -366,6 +380,27 @@ mod tests {
             streams.confirm_bytes(Time(0) + 2 * second, &PeerHeartbeat { stream_counts, ..Default::default() });
             assert_eq!(streams.list_stalled_streams(Time(0) + 2 * second, second), []);
             assert_eq!(streams.check_backlog(Time(0) + 2 * second, second), is_blocked);
+        }
+    }
+
+    #[test]
+    fn moving_bytes_omit_a_stalled_stream_and_need_no_visit_without_one() {
+        let (mut context, mut streams, second) =
+            (Context::create_example(), Streams::default(), Duration::from_secs(1));
+        let (convert_seconds, frame) = (|count: u32| Time(0) + count * second, create_padding(100_000));
+        let length = frame.get_length() as u64;
+        for (stream_id, time) in [(2, convert_seconds(10)), (4, convert_seconds(11))] {
+            let connection = context.table.add_connection(Role::Answered);
+            streams.add_stream(Time(0), connection, stream_id, false);
+            streams.send_frame(time, &mut context, connection, frame.clone(), None);
+        }
+        let sum_bytes =
+            |streams: &Streams| [12, 13, 14].map(|time| streams.sum_moving_bytes(convert_seconds(time), 3 * second));
+        for (read_bytes, min_progress_time, expected_counts) in [(0, 10, [2, 1, 0]), (1, 11, [2, 2, 1])] {
+            let stream_counts = vec![(2, INITIAL_BYTE_COUNT + read_bytes)];
+            streams.confirm_bytes(convert_seconds(12), &PeerHeartbeat { stream_counts, ..Default::default() });
+            assert_eq!(streams.min_progress_time, convert_seconds(min_progress_time));
+            assert_eq!(sum_bytes(&streams), expected_counts.map(|count| count * length));
         }
     }
 
