@@ -78,8 +78,30 @@ The socket is now registered for writability only while it is full. With `--atta
 
 The receiver gains 6 to 13%. **No gain in time was shown.** In the third row the relays, which the change does not touch, also cost a third more; that run was not examined.
 
-Long frames without BBR took that case from 6.93 to 5.95 s/GB, and from 4.6–5.1 to 4.3–4.6 times the floor, in one pair. They stay off, because they
-[lose under rare loss](long-frames.md#options). A rule that tells a loss-free link from one whose losses are not measured yet would gain that 14%.
+Long frames without BBR took that case from 6.93 to 5.95 s/GB, and from 4.6–5.1 to 4.3–4.6 times the floor, in one pair. They
+[lose under rare loss](long-frames.md#options), so they now [depend on the windows and the losses](long-frames.md#long-frames-without-bbr).
+
+## A later look, on Zen 5 and Zen 3
+
+The bug fixes since `be13269d` did not clearly slow `kilometer`. Scaled to 12 cores of a busy Zen 5 (50 Gbps, 8 + 8 ranks, 8.6 GB), five alternating runs took 2.10 to 2.30 s/GB at that commit, and 2.21 to 2.40 at `9f049e24`.
+The later one cost more in four of the five pairs, by 4% in the mean. The profiles showed no new cost, and the delay line rose as much.
+
+| Part of the profile of `be13269d` | % |
+| --- | --- |
+| Passes over the bytes: the kernel's copies 14.5, clearing its pages 2.3, AES-GCM 8.9, CRC 3.1, the store 2.9 | 32 |
+| The rest of the kernel's TCP, pipes and scheduling, with the emulated LAN | 40 |
+| The rest of user space, in which no function has 1% | 20 |
+| The delay line | 8 |
+
+The passes are 0.7 s/GB there, which is the roofline. **No change was found for `kilometer` with BBR and `direct` attachment.** AWS-LC and `ring` have no newer release. `SCHED_BATCH` gained nothing (2.83 against 2.71 s/GB, one run each).
+`vmsplice` at the sender is unsafe: a local receiver keeps the pages after TCP has acknowledged them. In six exchanges with a kill, a gateway's loss and a drain, the frames stayed long, so faults add no cost of that kind.
+
+| Idle Zen 3, one run | s/GB | Processors busy | Least time ÷ floor on 32 cores | The aim allows, s/GB, at that share of busy time |
+| --- | --- | --- | --- | --- |
+| `kilometer`, half the bytes | 3.88 | 92% | 2.1 | 3.4 for 2.0 |
+| `40-gbps` | 3.32 | 86% | 1.02 | 3.1 for 1.10 |
+
+The polling ranks need a part of the processors too, so both aims are missed on that processor. The [forwarders](forwarder-arena.md) add more.
 
 ## The state of each target
 

@@ -41,12 +41,37 @@ runs cold. That suggested fewer frames, although [longer ones had gained nothing
 
 For each GB, the ranks' bulk threads now switch 2,700 times instead of 5,500, and the relays' make 7,900 `splice` calls instead of 18,300.
 
-**Long frames need BBR.** With the simulator's loss-based TCP, three seeds of `100gbps-rare-loss` went from 1.17–1.33 to 1.39–1.53 times the floor. A limit by the
+**Long frames first needed BBR**, which [has changed](#long-frames-without-bbr). With the simulator's loss-based TCP, three seeds of `100gbps-rare-loss` went from 1.17–1.33 to 1.39–1.53 times the floor. A limit by the
 measured loss did not help (1.31–1.58), probably because the estimate follows the first losses too late. They also need a memory of 128 frames, and
 about 5.5 Gbps at one relay, so two relays at 10 Gbps send what they sent before. The simulator has no BBR, so only real processes test them.
 
 A network card delivers fragments of at most a page, and a long frame then needs more than the 256 slots that an ordinary user's pipe can have. So a
 ciphertext continues in further pipes.
+
+## Long frames without BBR
+
+An ordinary user often may not select BBR. A GB was then 2,280 frames instead of 870. With a loss-based TCP, the limit of a frame is now the mean congestion window of the busy streams, and at least 504 KiB as before.
+So frames lengthen as the slow start after an idle period ends. They stay at 504 KiB while the last 16 sampling periods with traffic have more than one lost packet.
+
+| Rule; simulated `100gbps-rare-loss`, whose floor is 507 ms | Seeds 0 to 2 (ms) | Seeds 3 to 5 |
+| --- | --- | --- |
+| Never long, as before | 609, 611, 593 | 738, 659, 709 |
+| Always long | 684, 1,054, 847 | |
+| The window alone | 608, 707, 913 | |
+| The window, and no loss | 629, 627, 607 | 757, 597, 641 |
+| **The window, and at most one loss** | 666, 647, 736 | 706, 571, 716 |
+
+The earlier limit by the measured loss had failed because that estimate omits the worst periods, which at 1e-5 are the only ones with a loss. One loss is allowed because the loss-free delay line showed single ones,
+probably tail loss probes that were sampled before their duplicate was reported. They shortened the frames for 7 to 47% of the time. **The cost** is 21 ms in the mean of those six seeds, which is within their spread. Without loss, simulated exchanges of 530 ms take 3 ms more.
+
+| Real processes, alternately; later exchanges | Before | After |
+| --- | --- | --- |
+| 12 cores of a busy Zen 5, `--case kilometer --without-bbr --seed 7` at 50 Gbps with 8 + 8 ranks and 8.6 GB: s/GB | 2.94, 2.79, 2.98 | 2.47, 2.52, 2.58 |
+| … ÷ floor | 2.49, 2.38, 2.55 | 2.10, 2.16, 2.22 |
+| Idle Zen 3, `kilometer-shared` with half the bytes: s/GB | 7.39, 6.53, 6.58 | 6.11, 6.70, 6.35 |
+| … through the Rust API, ÷ floor | 5.81, 5.76, 5.44 | 5.07, 4.95, 5.01 |
+
+The first two rows also have the [cheaper heartbeats](relay-fixed-costs.md), whose code was below 1% with so few relays. Fortran and mpi4py were not run: only relays have changed.
 
 ## A doubling of the streams that shortened the frames for good
 
