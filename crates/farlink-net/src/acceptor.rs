@@ -17,7 +17,7 @@ use mio::{Events, Interest, Poll, Token, Waker};
 use crate::connection::{Connection, Transport};
 use crate::operator::parse_secret_notice;
 use crate::probe::{ProbeTransport, is_probe_start};
-use crate::sealed::{ArenaHost, SectionSocket};
+use crate::sealed::SectionSocket;
 use crate::shared::{Command, Shared, WAKER_TOKEN};
 use crate::socket::ListenSocket;
 use crate::stream::{FrameStream, Input, Scratch};
@@ -137,8 +137,7 @@ impl<E: Engine> Acceptor<E> {
                     listener.accept().map(|(socket, peer)| Some((peer, Ok(Stage::Silent(socket)))))
                 }
                 ListenSocket::Unix(listener) => listener.accept().map(|(socket, _)| {
-                    let transport = UnixTransport::start_forwarder_end(socket, ArenaHost::get_or_create_arena())
-                        .map(|transport| Stage::Started(Box::new(transport)));
+                    let transport = UnixTransport::new(socket).map(|transport| Stage::Started(Box::new(transport)));
                     Some(((std::net::Ipv4Addr::LOCALHOST, 0).into(), transport))
                 }),
                 ListenSocket::Udp(listener) => listener.receive_initial(&mut self.scratch).map(|initial| {

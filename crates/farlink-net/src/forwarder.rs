@@ -14,7 +14,6 @@ use mio::net::{UnixListener, UnixStream};
 use rustix::process::geteuid;
 use socket2::{Domain, SockAddr, Socket, Type};
 
-use crate::sealed::ARENA_SIZE;
 use crate::socket::ListenSocket;
 use crate::unix::UnixTransport;
 use crate::{ConnectionError, Credentials, Driver, DriverOptions, Listener};
@@ -40,9 +39,7 @@ impl ForwarderHost {
         let addresses =
             Vec::from_iter(job.relays[job.sites[site].relays.clone()].iter().map(|relay| &relay.lan_address));
         let node = std::env::var_os(NODE_VARIABLE);
-        // `ARENA_SIZE` keeps a rank from the forwarder of a release with another layout of the arena, or without one.
-        let identity =
-            (credentials.fingerprint, job.compute_digest(), site, addresses, geteuid().as_raw(), node, ARENA_SIZE);
+        let identity = (credentials.fingerprint, job.compute_digest(), site, addresses, geteuid().as_raw(), node);
         let address =
             SockAddr::unix(format!("\0farlink-forwarder-{:016x}", rustc_hash::FxBuildHasher.hash_one(identity)))?;
         let create_socket = || Socket::new(Domain::UNIX, Type::STREAM.nonblocking(), None);
@@ -54,7 +51,7 @@ impl ForwarderHost {
         }
         let socket = create_socket()?;
         socket.connect(&address)?;
-        UnixTransport::start_rank_end(UnixStream::from_std(socket.into()))
+        UnixTransport::new(UnixStream::from_std(socket.into()))
     }
 
     /// Serves the node's other ranks until they have left, or until `deadline`. Then one of them takes over.

@@ -86,7 +86,7 @@ mod tests {
     use crate::unix::UnixTransport;
 
     fn create_slot() -> Slot {
-        let mut transport = UnixTransport::start_rank_end(UnixStream::pair().unwrap().0).unwrap();
+        let mut transport = UnixTransport::new(UnixStream::pair().unwrap().0).unwrap();
         transport.register_sources(Poll::new().unwrap().registry(), Token(0)).unwrap();
         Slot::new(Box::new(Connection::new(Box::new(transport), Network::Lan)))
     }

@@ -1,11 +1,8 @@
 //! Frames over a Unix socket, between a rank and its node's forwarder. Both belong to one user, so there is no TLS.
 //!
-//! A long payload is sealed all the same, so that the forwarder passes it on without a cipher. Its ciphertext is
-//! usually in their shared memory, and otherwise in the socket.
+//! A long payload is sealed all the same, so that the forwarder passes it on like a relay, without a copy or a cipher.
 
-use std::collections::VecDeque;
 use std::io::{self, ErrorKind, Read, Write};
-use std::os::fd::AsFd;
 
 use bytes::Buf;
 use farlink_proto::{Frame, FrameDecoder, Lane, MAX_PAYLOAD_LENGTH, Network};
@@ -15,18 +12,13 @@ use mio::{Interest, Registry, Token};
 
 use crate::ConnectionError;
 use crate::connection::Transport;
-use crate::sealed::{ArenaChannel, ArenaHost, SectionSocket, encode_plain_records};
+use crate::sealed::{SectionSocket, encode_plain_records};
 use crate::stream::{Input, Scratch};
 
 pub(crate) struct UnixTransport {
     socket: SectionSocket<UnixStream>,
     is_bulk: bool,
-    /// Whether this is a rank's end, and has yet to read the forwarder's offer of the arena.
-    expects_offer: bool,
-    arena: Option<ArenaChannel>,
     decoder: FrameDecoder,
-    /// The frames of the last read that `transfer_records` has yet to return.
-    decoded_frames: VecDeque<Frame>,
     unsent: bytes::Bytes,
     is_readable: bool,
     is_writable: bool,
@@ -38,86 +30,16 @@ pub(crate) struct UnixTransport {
 }
 
 impl UnixTransport {
-    pub fn start_rank_end(socket: UnixStream) -> Result<Self, ConnectionError> {
-        let mut transport = Self::new(socket)?;
-        transport.expects_offer = true;
-        Ok(transport)
-    }
-
-    pub fn start_forwarder_end(socket: UnixStream, host: Option<&ArenaHost>) -> Result<Self, ConnectionError> {
-        let mut transport = Self::new(socket)?;
-        transport.arena = ArenaChannel::send_offer(transport.socket.socket.as_fd(), host);
-        Ok(transport)
-    }
-
     /// Fails if the other end belongs to another user: anyone can bind or dial an abstract address.
-    fn new(socket: UnixStream) -> Result<Self, ConnectionError> {
+    pub fn new(socket: UnixStream) -> Result<Self, ConnectionError> {
         let user = rustix::net::sockopt::socket_peercred(&socket).map_err(io::Error::from)?.uid;
         if user != rustix::process::geteuid() {
             return Err(ConnectionError::Protocol(format!("the forwarder's socket is used by user {}", user.as_raw())));
         }
+        let (decoder, unsent, is_readable, is_writable, is_ending, has_write_interest) = Default::default();
         let mut socket = SectionSocket::new(socket);
         (socket.is_authenticated, socket.strips_headers) = (true, true);
-        Ok(Self {
-            socket,
-            is_bulk: false,
-            expects_offer: false,
-            arena: None,
-            decoder: FrameDecoder::default(),
-            decoded_frames: VecDeque::new(),
-            unsent: bytes::Bytes::new(),
-            is_readable: false,
-            is_writable: false,
-            is_ending: false,
-            has_write_interest: false,
-        })
-    }
-
-    fn read_bytes(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
-        if self.expects_offer {
-            match ArenaChannel::receive_offer(self.socket.socket.as_fd(), self.is_bulk) {
-                Err(error) if error.kind() == ErrorKind::UnexpectedEof => return Ok(0),
-                result => (self.arena, self.expects_offer) = (result?, false),
-            }
-        }
-        self.socket.read(buffer)
-    }
-
-    /// Reads once, adds to `decoded_frames`, and counts the bytes in `input`.
-    fn decode_input(&mut self, scratch: &mut Scratch, input: &mut Input) -> Result<(), ConnectionError> {
-        match self.read_bytes(&mut scratch.input) {
-            Ok(0) => return Err(ConnectionError::Closed),
-            Ok(size) => {
-                // On Linux, a short read from a stream socket shows that it is empty (epoll(7)).
-                self.is_readable = self.socket.has_more_input() || self.is_ending;
-                let first_index = input.frames.len();
-                let result = input.decode_bytes(&mut self.decoder, &scratch.input[..size]);
-                self.decoded_frames = input.frames.split_off(first_index).into();
-                result?;
-            }
-            Err(error) if error.kind() == ErrorKind::WouldBlock => self.is_readable = false,
-            Err(error) if error.kind() == ErrorKind::Interrupted => {}
-            Err(error) => return Err(error.into()),
-        }
-        Ok(())
-    }
-
-    /// Moves `decoded_frames` to `input`, up to the second one in the arena. So one call decrypts no more than a read from
-    /// TCP would, and that payload is still in the cache when it is stored.
-    fn complete_frames(&mut self, input: &mut Input) -> Result<(), ConnectionError> {
-        let mut has_used_arena = false;
-        while let Some(mut frame) =
-            self.decoded_frames.pop_front_if(|frame| !has_used_arena || !ArenaChannel::has_slot_index(frame))
-        {
-            if let Some(arena) = self.arena.as_ref().filter(|_| ArenaChannel::has_slot_index(&frame)) {
-                input.byte_count += arena.attach_ciphertext(&mut frame)?;
-                has_used_arena = true;
-            }
-            self.socket.attach_section(&mut frame)?;
-            input.frames.push(frame);
-        }
-        input.byte_count += self.socket.take_byte_count();
-        Ok(())
+        Ok(Self { socket, is_bulk: false, decoder, unsent, is_readable, is_writable, is_ending, has_write_interest })
     }
 
     fn flush_bytes(&mut self) -> io::Result<()> {
@@ -140,12 +62,6 @@ impl UnixTransport {
             self.unsent = bytes::Bytes::new();
         }
         Ok(())
-    }
-}
-
-impl Drop for UnixTransport {
-    fn drop(&mut self) {
-        self.arena.iter().for_each(|arena| arena.free_slots(self.is_ending));
     }
 }
 
@@ -197,9 +113,7 @@ impl Transport for UnixTransport {
 
     fn can_transfer(&self) -> bool {
         // A thread that has borrowed the connection and filled the socket must wake the owner for `update_interest`.
-        self.is_readable
-            || !self.decoded_frames.is_empty()
-            || if self.is_writable { !self.unsent.is_empty() } else { !self.has_write_interest }
+        self.is_readable || if self.is_writable { !self.unsent.is_empty() } else { !self.has_write_interest }
     }
 
     fn can_write(&self) -> bool {
@@ -211,9 +125,21 @@ impl Transport for UnixTransport {
     }
 
     fn transfer_records(&mut self, scratch: &mut Scratch, input: &mut Input) -> Result<(), ConnectionError> {
-        let must_read = self.is_readable && self.decoded_frames.is_empty();
-        let result = if must_read { self.decode_input(scratch, input) } else { Ok(()) };
-        self.complete_frames(input).and(result)?;
+        if self.is_readable {
+            match self.socket.read(&mut scratch.input) {
+                Ok(0) => return Err(ConnectionError::Closed),
+                Ok(size) => {
+                    // On Linux, a short read from a stream socket shows that it is empty (epoll(7)).
+                    self.is_readable = self.socket.has_more_input() || self.is_ending;
+                    let first_index = input.frames.len();
+                    let result = input.decode_bytes(&mut self.decoder, &scratch.input[..size]);
+                    self.socket.attach_sections(input, first_index).and(result)?;
+                }
+                Err(error) if error.kind() == ErrorKind::WouldBlock => self.is_readable = false,
+                Err(error) if error.kind() == ErrorKind::Interrupted => {}
+                Err(error) => return Err(error.into()),
+            }
+        }
         Ok(self.flush_bytes()?)
     }
 
@@ -222,7 +148,6 @@ impl Transport for UnixTransport {
         let mut plaintext = Vec::new();
         for mut frame in frames.iter().cloned() {
             if self.is_bulk || frame.is_sealed {
-                self.arena.iter().for_each(|arena| arena.queue_ciphertext(&mut frame));
                 self.socket.queue_section(&mut frame);
             }
             [&frame.encode_header()[..], &frame.metadata, &frame.payload]

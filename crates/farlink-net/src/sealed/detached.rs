@@ -1,5 +1,7 @@
 //! Ciphertext in memory, for a transport that carries it apart from its frame.
 
+use std::sync::Arc;
+
 use bytes::Bytes;
 use farlink_proto::{Frame, PooledBuffer};
 
@@ -19,5 +21,5 @@ pub(crate) fn read_sealed_length(frame: &Frame) -> Option<usize> {
 /// Gives the sealed `frame` its ciphertext of `length` bytes.
 pub(crate) fn attach_ciphertext(frame: &mut Frame, length: usize, buffer: PooledBuffer) {
     debug_assert!(frame.payload.ends_with(&encode_length(length)));
-    frame.ciphertext = Some(StoredCiphertext::wrap_storage(length, Storage::Memory(buffer)));
+    frame.ciphertext = Some(Arc::new(StoredCiphertext { length, storage: Some(Storage::Memory(buffer)).into() }));
 }

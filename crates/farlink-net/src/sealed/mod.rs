@@ -4,8 +4,6 @@
 //! frame carries the key and the tag through TLS in place of the payload. So the key has the forward secrecy of TLS,
 //! the tag binds the ciphertext to its header, and no key is used twice, whatever is resent or restarted.
 
-mod arena;
-mod arena_channel;
 mod cipher;
 mod detached;
 mod incremental;
@@ -22,9 +20,6 @@ pub(crate) use farlink_proto::MIN_SEALED_LENGTH;
 use farlink_proto::{Ciphertext, Frame, PayloadCipher, PooledBuffer};
 use parking_lot::Mutex;
 
-pub(crate) use self::arena::ARENA_SIZE;
-use self::arena::Slot;
-pub(crate) use self::arena_channel::{ArenaChannel, ArenaHost};
 use self::cipher::{CipherLibrary, Encryptor};
 pub(crate) use self::detached::{attach_ciphertext, read_sealed_length, take_ciphertext};
 use self::pipe::Pipe;
@@ -43,31 +38,19 @@ enum Storage {
     Memory(PooledBuffer),
     /// The first bytes, which were read with the header of the section, and a pipe with the others.
     Pipe(Vec<u8>, Pipe),
-    /// In the memory of a forwarder and its ranks.
-    Shared(Slot),
 }
 
 impl Storage {
-    /// Copies the content to the start of `destination`.
-    fn copy_content(self, destination: &mut [u8]) {
-        match self {
-            Self::Memory(buffer) => destination.copy_from_slice(buffer.as_ref()),
-            Self::Shared(slot) => destination.copy_from_slice(slot.as_ref()),
-            Self::Pipe(head, mut pipe) => {
-                let (start, remainder) = destination.split_at_mut(head.len());
-                start.copy_from_slice(&head);
-                pipe.read_content(remainder);
-            }
-        }
-    }
-
-    /// Returns a private buffer of `length` bytes that starts with the content.
+    /// Returns a buffer of `length` bytes that starts with the content.
     fn into_buffer(self, length: usize) -> PooledBuffer {
-        if let Self::Memory(buffer) = self {
-            return buffer;
-        }
+        let (head, mut pipe) = match self {
+            Self::Memory(buffer) => return buffer,
+            Self::Pipe(head, pipe) => (head, pipe),
+        };
         let mut buffer = PooledBuffer::allocate(length);
-        self.copy_content(buffer.as_mut());
+        let (start, remainder) = buffer.as_mut().split_at_mut(head.len());
+        start.copy_from_slice(&head);
+        pipe.read_content(remainder);
         buffer
     }
 }
@@ -77,12 +60,6 @@ struct StoredCiphertext {
     length: usize,
     /// Sending or opening takes it.
     storage: Mutex<Option<Storage>>,
-}
-
-impl StoredCiphertext {
-    fn wrap_storage(length: usize, storage: Storage) -> Arc<dyn Ciphertext> {
-        Arc::new(Self { length, storage: Some(storage).into() })
-    }
 }
 
 impl Ciphertext for StoredCiphertext {
@@ -117,7 +94,7 @@ impl PayloadCipher for Sealer {
         let length = ciphertext.as_ref().len();
         let seal =
             [&self.key[..], &self.encryptor.finish_payload(ciphertext.as_mut()), &encode_length(length)].concat();
-        (seal.into(), StoredCiphertext::wrap_storage(length, Storage::Memory(ciphertext)))
+        (seal.into(), Arc::new(StoredCiphertext { length, storage: Some(Storage::Memory(ciphertext)).into() }))
     }
 }
 

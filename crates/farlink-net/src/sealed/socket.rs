@@ -6,13 +6,13 @@
 use std::io::{self, ErrorKind, IoSlice, Read, Write};
 use std::mem::replace;
 use std::os::fd::{AsFd, AsRawFd, BorrowedFd};
+use std::sync::Arc;
 
 use bytes::{Buf, Bytes};
 use farlink_proto::{Frame, MAX_PAYLOAD_LENGTH, PooledBuffer};
 use mio::net::TcpStream;
 use rustix::net::{RecvFlags, SendFlags};
 
-use super::arena_channel::allocate_hosted_slot;
 use super::pipe::Pipe;
 use super::{
     KEY_LENGTH, MIN_SEALED_LENGTH, SEAL_LENGTH, Storage, StoredCiphertext, TAG_LENGTH, detach_ciphertext, encode_length,
@@ -40,17 +40,16 @@ impl Section {
         let offset = self.length - self.missing_length;
         match &mut self.storage {
             Storage::Memory(buffer) => buffer.as_mut()[offset..][..bytes.len()].copy_from_slice(bytes),
-            Storage::Shared(slot) => slot.as_mut()[offset..][..bytes.len()].copy_from_slice(bytes),
             Storage::Pipe(head, _) => head.extend_from_slice(bytes),
         }
         self.missing_length -= bytes.len();
     }
 
     fn read_socket(&mut self, socket: BorrowedFd) -> io::Result<usize> {
-        let offset = self.length - self.missing_length;
         let pipe = match &mut self.storage {
-            Storage::Memory(buffer) => return receive_bytes(socket, &mut buffer.as_mut()[offset..]),
-            Storage::Shared(slot) => return receive_bytes(socket, &mut slot.as_mut()[offset..]),
+            Storage::Memory(buffer) => {
+                return receive_bytes(socket, &mut buffer.as_mut()[self.length - self.missing_length..]);
+            }
             Storage::Pipe(_, pipe) => pipe,
         };
         let result = pipe.splice_from_socket(socket, self.missing_length);
@@ -176,16 +175,14 @@ impl<S: AsFd + AsRawFd> SectionSocket<S> {
         if !frame.is_sealed {
             return Ok(());
         }
-        if frame.ciphertext.is_none() {
-            let section = self.section.take_if(|section| {
-                section.missing_length == 0
-                    && frame.payload.get(KEY_LENGTH + TAG_LENGTH..) == Some(&encode_length(section.length))
-            });
-            let Section { length, storage, .. } = section
-                .ok_or_else(|| ConnectionError::Protocol("a sealed frame has no section of its length".into()))?;
-            self.uncounted_length -= SEAL_LENGTH;
-            frame.ciphertext = Some(StoredCiphertext::wrap_storage(length, storage));
-        }
+        let section = self.section.take_if(|section| {
+            section.missing_length == 0
+                && frame.payload.get(KEY_LENGTH + TAG_LENGTH..) == Some(&encode_length(section.length))
+        });
+        let Section { length, storage, .. } =
+            section.ok_or_else(|| ConnectionError::Protocol("a sealed frame has no section of its length".into()))?;
+        self.uncounted_length -= SEAL_LENGTH;
+        frame.ciphertext = Some(Arc::new(StoredCiphertext { length, storage: Some(storage).into() }));
         if !self.keeps_ciphertext {
             frame.open_payload();
         }
@@ -199,7 +196,6 @@ impl<S: AsFd + AsRawFd> SectionSocket<S> {
         let (head, body, pipe) = match storage {
             Storage::Pipe(head, pipe) => (head, Bytes::new(), Some(pipe)),
             Storage::Memory(buffer) => (Vec::new(), buffer.into_bytes(), None),
-            Storage::Shared(slot) => (Vec::new(), Bytes::from_owner(slot), None),
         };
         let head = [&[SECTION_TYPE][..], &encode_length(length), &head].concat().into();
         self.unsent_section = Some(UnsentSection { head, body, pipe });
@@ -211,10 +207,10 @@ impl<S: AsFd + AsRawFd> SectionSocket<S> {
             let message = format!("a section of {length} bytes has an invalid length or follows another section");
             return Err(io::Error::new(ErrorKind::InvalidData, message));
         }
-        let acquire_pipe = || Pipe::acquire_pipe(length).map(|pipe| Storage::Pipe(Vec::new(), pipe));
-        let acquire_storage = || allocate_hosted_slot(length).map(Storage::Shared).or_else(acquire_pipe);
-        let storage = self.keeps_ciphertext.then(acquire_storage).flatten();
-        let storage = storage.unwrap_or_else(|| Storage::Memory(PooledBuffer::allocate(length)));
+        let storage = match self.keeps_ciphertext.then(|| Pipe::acquire_pipe(length)).flatten() {
+            Some(pipe) => Storage::Pipe(Vec::new(), pipe),
+            None => Storage::Memory(PooledBuffer::allocate(length)),
+        };
         self.expects_section = true;
         self.section = Some(Section { length, missing_length: length, storage });
         Ok(())
