@@ -133,9 +133,9 @@ Applying that rule to payload too failed four engine tests: the report of a payl
 ## The rules of the controller
 
 - **Heartbeats.** Every 5 ms during a transfer on a fast link, and up to 40 ms between many relays, or less above 10 Gbps. They carry the one-way queueing delay and the bytes that have arrived from each relay of the other site, in order or not.
-- **Pacing.** A model of the link, and one of the relay's gateway, set the rate (`relay/link/rate`). The capacity rises to what is delivered. It falls only at a standing queue, at packet loss far above the random loss, or after three rounds in which the streams hold too much. Any queue is drained at once. A delay that does not respond to the rate is taken for jitter, up to 8 ms, and a relay's own stall is no delay.
+- **Pacing.** A model of the link, and one of the relay's gateway, set the rate (`relay/link/rate`). The capacity rises to what is delivered. It falls only at a standing queue, at packet loss far above the random loss, or after three rounds in which the streams hold too much. Any queue is drained at once. After [the overflow of a short queue](short-and-shared-queues.md#a-short-queue), steps and chunks are smaller. A delay that does not respond to the rate is taken for jitter, up to 8 ms, and a relay's own stall is no delay.
 - **Sharing.** A site's relays have equal shares, and those that use theirs divide what a slow, stalled or returning relay leaves. A peer whose queue is longer than the others' gets fewer chunks.
-- **Competition.** Beside flows that keep the queue full, a site measures the capacity with short bursts, at growing intervals, and takes half of what it measured. In a queue of a few milliseconds it yields down to a quarter.
+- **Competition.** Beside flows that keep the queue full, a site [measures the capacity](short-and-shared-queues.md#beside-loss-based-flows) by ignoring the queue for about a second, at intervals from 30 s up, and yields only down to about half of it. In a queue of a few milliseconds it yields down to a quarter.
 - **Recovery.** After an outage the link resumes at its former rate, and becomes slow if that fails. The outage's own loss and delay [do not lower the capacity](lossy-link-feedback.md#a-healed-cut). After a fault has lowered the estimate, a frame that crosses the link quickly restarts the measurement.
-- **Warm-up.** When a relay first reaches a site, it sends padding for two or three seconds. The transit time of a frame gives the first rate, which then follows twice the delivery rate. An overload ends the padding.
+- **Warm-up.** When a relay first reaches a site, it sends padding for two or three seconds. The transit time of a frame gives the first rate, which then follows twice the delivery rate, within [a window](bug-startup-overflows-the-queue.md). An overload ends the padding.
 - **Suspicion.** Traffic avoids a relay that is silent for 100 ms and a round trip. New connections are dialed beside the old ones every 100 ms, except while one is in its handshake, and the first that authenticates replaces them, so recovery never waits for TCP's backoff. The old ones are closed after 250 ms and three round trips, or 1 s more while bulk bytes still arrive. A relay that holds payload for its ranks, and hears none of them for 200 ms, asks its peers to avoid it.

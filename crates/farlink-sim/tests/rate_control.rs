@@ -62,6 +62,26 @@ fn first_exchange_of_relays_that_have_just_started_is_not_slow() {
     });
 }
 
+/// An overflow drops heartbeats too, and a silence of the peer makes the ranks resend.
+#[test]
+fn startup_does_not_overflow_a_queue_of_one_round_trip() {
+    run_seeds(32, |seed| {
+        let text = r#"site = [{ name = "a", ranks = 4 }, { name = "b", ranks = 4 }]
+            link = { rate = "400 Mbps", round_trip = "45ms", queue = "45ms" }
+            workload = { exchanges = 1, bytes = "40 MB", pairs = 12, control_messages = 200 }"#;
+        let counters = simulate_text(seed, text).measurements.counters;
+        assert_eq!(counters["network.retransmission_timeouts"], 0, "seed {seed}: {counters:?}");
+    });
+}
+
+#[test]
+fn short_queue_costs_little_after_the_first_exchange() {
+    run_seeds(4, |seed| {
+        let ratios = simulate_exchanges(seed, (500, "4s"), 2, r#"queue = "5ms""#, "");
+        assert!(ratios[1] + ratios[2] < 2.0 * 1.12, "seed {seed}: {ratios:?}");
+    });
+}
+
 #[test]
 fn slow_gateway_costs_only_its_share() {
     run_seeds(24, |seed| {

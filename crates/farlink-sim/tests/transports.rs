@@ -195,12 +195,12 @@ fn lossy_link_stays_on_tcp_if_the_quic_window_is_too_small() {
 }
 
 /// Returns the time of the last 30 of 50 exchanges, each of which is shorter than five round trips.
-fn sum_short_exchanges(seed: u64, setting: &str, loss: f64, fault: &str) -> f64 {
+fn sum_short_exchanges(seed: u64, setting: &str, (size, loss): (&str, f64), fault: &str) -> f64 {
     let text = format!(
         r#"bulk_transport = "{setting}"
         site = [{{ name = "a", ranks = 1, start_delay = "5s" }}, {{ name = "b", ranks = 1, start_delay = "5s" }}]
         link = {{ rate = "200 Mbps", mtu = 1500, loss = {loss} }}
-        workload = {{ exchanges = 50, bytes = "3 MB", pairs = 1, control_messages = 0, idle = "300ms" }}
+        workload = {{ exchanges = 50, bytes = "{size}", pairs = 1, control_messages = 0, idle = "300ms" }}
         fault = [{fault}]"#
     );
     list_floor_ratios(&simulate_text(seed, &text))[20..].iter().sum()
@@ -210,7 +210,7 @@ fn sum_short_exchanges(seed: u64, setting: &str, loss: f64, fault: &str) -> f64 
 fn brief_slowdown_of_the_link_leaves_short_transfers_on_udp() {
     run_seeds(3, |seed| {
         let sums = [r#"{ action = "slow", rate = "2 Mbps", exchange = 5, duration = "3s" }"#, ""]
-            .map(|fault| sum_short_exchanges(seed, "auto", 0.005, fault));
+            .map(|fault| sum_short_exchanges(seed, "auto", ("3 MB", 0.005), fault));
         assert!(sums[0] < 1.15 * sums[1], "seed {seed}: {sums:?}");
     });
 }
@@ -219,7 +219,8 @@ fn brief_slowdown_of_the_link_leaves_short_transfers_on_udp() {
 #[test]
 fn known_issue_short_transfers_stay_on_udp_that_loses_less_than_a_fifth() {
     let fault = r#"{ action = "drop_udp", probability = 0.12, from_launch = true }"#;
-    let sum_seeds = |setting| (1..=3).map(|seed| sum_short_exchanges(seed, setting, 0.0003, fault)).sum::<f64>();
+    let sum_seeds =
+        |setting| (1..=3).map(|seed| sum_short_exchanges(seed, setting, ("1 MB", 0.0003), fault)).sum::<f64>();
     let [auto_sum, tcp_sum] = ["auto", "tcp"].map(sum_seeds);
     assert!(auto_sum > 1.25 * tcp_sum, "{auto_sum:.1} floors, and {tcp_sum:.1} over TCP");
 }

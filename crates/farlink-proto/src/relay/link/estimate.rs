@@ -289,7 +289,9 @@ impl LinkEstimate {
         }
         let long_length = self.convert_to_bytes(LONG_CHUNK_DURATION).min(self.max_chunk_length);
         let limit = (long_length / BIG_PACKET_LENGTH as u64).max(1) * BIG_PACKET_LENGTH as u64;
-        self.convert_to_bytes(CHUNK_DURATION).clamp(MIN_CHUNK_LENGTH, self.max_chunk_length.min(limit))
+        // The chunks of a site can enter the queue together, and would take much of a short one.
+        let duration = if self.controller.is_near_overflow() { CHUNK_DURATION / 2 } else { CHUNK_DURATION };
+        self.convert_to_bytes(duration).clamp(MIN_CHUNK_LENGTH, self.max_chunk_length.min(limit))
     }
 
     /// Returns the bytes that grants and queued frames should cover.
@@ -299,10 +301,12 @@ impl LinkEstimate {
 
     /// Returns the unconfirmed bulk bytes at which no further frame may leave.
     pub fn get_window(&self) -> u64 {
-        match self.is_slow() {
-            true => self.get_chunk_length() / 2,
-            false => self.convert_to_bytes(self.get_round_duration().mul_f64(WINDOW_GAIN)).max(MIN_WINDOW),
+        if self.is_slow() {
+            return self.get_chunk_length() / 2;
         }
+        let round_duration = self.get_round_duration();
+        let window = self.convert_to_bytes(round_duration.mul_f64(WINDOW_GAIN));
+        window.min(self.controller.get_overshoot_window(round_duration).unwrap_or(u64::MAX)).max(MIN_WINDOW)
     }
 
     /// Returns the shortest interval of heartbeats, reports and connection attempts that the link can afford.

@@ -57,6 +57,7 @@ pub(super) fn update_estimate(now: Time, context: &Context, estimate: &mut LinkE
     let feedback = Feedback {
         queue_delay: queue_delay.saturating_sub(context.get_scheduling_delay()),
         link_queue_delay: link_queue_delay.unwrap_or(queue_delay).saturating_sub(context.get_scheduling_delay()),
+        return_queue_delay: current_peers().map(|peer| peer.get_session().get_queue_delay()).min().unwrap_or_default(),
         round_duration,
         has_long_round_trip: estimate.has_long_round_trip(),
         window: estimate.get_measurement_window(),

@@ -84,7 +84,8 @@ impl PaddingSchedule {
         let is_complete = estimate.get_controller().has_converged();
         let min_round_count = if self.has_carried_payload { 0 } else { MIN_WARM_UP_ROUND_COUNT };
         let round_count = if is_complete { min_round_count } else { MAX_WARM_UP_ROUND_COUNT };
-        if self.warm_up_start.is_some_and(|start| now - start > round_count * estimate.get_round_duration()) {
+        let is_due = |start| now - start > round_count * estimate.get_round_duration();
+        if self.warm_up_start.is_some_and(is_due) && !estimate.get_controller().is_measuring() {
             self.is_warmed_up = true;
         }
     }

@@ -32,6 +32,9 @@ const STEP_FACTOR: f64 = 1.15;
 const LONG_ROUND_STEP_FACTOR: f64 = STEP_FACTOR * STEP_FACTOR * STEP_FACTOR;
 /// The steps double once the capacity has grown by this factor since the measurement.
 const MIN_GROWTH_FACTOR: f64 = 1.03;
+/// The largest step near a rate that has overflowed a short queue. The feedback of such steps arrives before about 2 ms
+/// have queued.
+const MAX_SHORT_QUEUE_STEP: f64 = 0.008;
 /// A queue is drained over this many rounds. Below one, the delay of the feedback would cause oscillation.
 const DRAIN_ROUND_COUNT: f64 = 1.5;
 const MIN_DRAIN_FACTOR: f64 = 0.3;
@@ -40,6 +43,8 @@ const MIN_CAPACITY_FRACTION: f64 = 0.25;
 /// A delay is foreign if it has stood for this many rounds, of which the last two have left that fraction of it.
 const FOREIGN_ROUND_COUNT: usize = 5;
 const FOREIGN_FRACTION: f64 = 0.8;
+/// Loss-based flows lengthen their queue by less than this many seconds per second, and a startup by five times as much.
+const MAX_FOREIGN_GROWTH: f64 = 0.05;
 /// A foreign delay up to this is jitter. A longer one is the queue of loss-based flows, if those have taken the delivery
 /// rate down to that fraction.
 const MAX_JITTER: Duration = Duration::from_millis(8);
@@ -64,6 +69,8 @@ pub(super) struct Sample {
     pub has_long_round_trip: bool,
     /// Whether frames have waited in this round or the one before.
     pub is_backlogged: bool,
+    /// Whether any has waited for a stream or a window, instead of the pacer.
+    pub is_blocked: bool,
     /// Whether the streams hold far more bytes than the path.
     pub is_backed_up: bool,
     /// Whether the relay's delivery rate is about its pacing rate.
@@ -80,6 +87,8 @@ struct Estimate {
     measured_capacity: f64,
     /// Follows a fall of `capacity` only by half with each queue. The gain returns to this rate quickly.
     former_capacity: f64,
+    /// After the overflow of a short queue, the capacity up to which the steps stay small.
+    small_step_limit: Option<f64>,
     gain: f64,
     step: f64,
     /// How often the bottleneck was found full.
@@ -99,13 +108,15 @@ impl Estimate {
     }
 
     fn has_grown(&self) -> bool {
-        self.capacity > MIN_GROWTH_FACTOR * self.measured_capacity
+        self.small_step_limit.is_none() && self.capacity > MIN_GROWTH_FACTOR * self.measured_capacity
     }
 
     fn raise_gain(&mut self, step_factor: f64) {
         let return_gain = (MIN_GAIN * self.former_capacity / self.capacity).midpoint(MIN_GAIN);
         self.gain = (self.gain + self.step).min(MAX_GAIN).max(return_gain.min(MAX_CAUTIOUS_GAIN));
-        self.step = (self.step * if self.has_grown() { 2.0 } else { step_factor }).min(MAX_GAIN);
+        self.small_step_limit.take_if(|rate| self.capacity > *rate);
+        let max_step = if self.small_step_limit.is_some() { MAX_SHORT_QUEUE_STEP } else { MAX_GAIN };
+        self.step = (self.step * if self.has_grown() { 2.0 } else { step_factor }).min(max_step);
     }
 }
 
@@ -116,10 +127,36 @@ struct Queue {
     /// The delays at the last two of those times, the older one first.
     delays: [Duration; 2],
     measurement_count: usize,
+    /// Whether it has appeared during a startup.
+    has_appeared_in_startup: bool,
     /// The highest measured delivery rate.
     peak_rate: f64,
     /// The estimate before the first measurement.
     previous_estimate: Estimate,
+}
+
+impl Queue {
+    /// Returns whether a startup cannot have caused this queue, which has stood for one window and now has `delay`. A rate
+    /// above the capacity lengthens a queue quickly, or fills it, which stalls the delivery or the streams.
+    fn is_foreign_to_startup(&self, now: Time, sample: Sample, delay: Duration) -> bool {
+        let Estimate { gain, capacity, .. } = self.previous_estimate;
+        // The window of a low rate outlasts the stall that a full queue causes.
+        let min_factor = if capacity < MIN_QUICK_CAPACITY { PLATEAU_FACTOR.recip() } else { PLATEAU_FACTOR };
+        let max_delay = self.delays[1] + (now - self.time).mul_f64(MAX_FOREIGN_GROWTH);
+        self.has_appeared_in_startup
+            && self.measurement_count == 0
+            && gain >= MAX_CAUTIOUS_GAIN
+            && (self.delays[1]..max_delay).contains(&delay)
+            && sample.delivery_rate > min_factor * capacity
+            && !(sample.is_backed_up || sample.is_blocked)
+    }
+}
+
+/// The highest rates of the samples of one round.
+#[derive(Clone, Copy, Default)]
+struct PeakRates {
+    sent: f64,
+    delivered: f64,
 }
 
 pub(super) struct Bottleneck {
@@ -131,6 +168,8 @@ pub(super) struct Bottleneck {
     queue: Option<Queue>,
     /// The delivery rates of the last rounds with a backlog, the newest one first.
     history: [f64; HISTORY_LENGTH],
+    /// Of the present round and the earlier ones. Feedback describes the rate of a round ago, and packet loss an older one.
+    peak_rates: [PeakRates; HISTORY_LENGTH],
 }
 
 impl Bottleneck {
@@ -145,6 +184,7 @@ impl Bottleneck {
             jitter: Duration::ZERO,
             queue: None,
             history: [0.0; HISTORY_LENGTH],
+            peak_rates: Default::default(),
         }
     }
 
@@ -171,8 +211,19 @@ impl Bottleneck {
         self.queue.is_some()
     }
 
+    /// Returns whether a short queue has overflowed at about the present capacity.
+    pub fn is_near_overflow(&self) -> bool {
+        self.estimate.small_step_limit.is_some()
+    }
+
     pub fn is_in_startup(&self) -> bool {
         self.estimate.gain >= MAX_GAIN
+    }
+
+    /// Returns whether the first startup may exceed the capacity by so much that a queue overflows before the feedback shows it.
+    pub fn can_overshoot(&self) -> bool {
+        let Estimate { gain, episode_count, .. } = self.estimate;
+        episode_count == 0 && (gain > MAX_CAUTIOUS_GAIN || (gain == MAX_CAUTIOUS_GAIN && self.has_queue()))
     }
 
     /// Returns whether the capacity has just been measured, and nothing suggests a higher one.
@@ -190,8 +241,9 @@ impl Bottleneck {
     pub fn restart_startup(&mut self, rate: f64) {
         if rate > self.get_base_rate() {
             let Self { estimate: Estimate { capacity, gain, step, .. }, .. } = Self::new(rate);
-            self.estimate = Estimate { capacity: capacity.max(self.estimate.capacity), gain, step, ..self.estimate };
-            (self.queue, self.history) = Default::default();
+            let capacity = capacity.max(self.estimate.capacity);
+            self.estimate = Estimate { capacity, gain, step, small_step_limit: None, ..self.estimate };
+            (self.queue, self.history, self.peak_rates) = Default::default();
         }
     }
 
@@ -199,6 +251,12 @@ impl Bottleneck {
     pub fn set_capacity(&mut self, capacity: f64) {
         self.estimate.set_capacity(capacity);
         self.queue = None;
+    }
+
+    /// Returns quickly to `capacity`, because the overflows since then may not have been the link's.
+    pub fn forget_overflows(&mut self, capacity: f64) {
+        self.estimate.former_capacity = self.estimate.former_capacity.max(capacity);
+        self.estimate.small_step_limit = None;
     }
 
     pub fn accelerate_probing(&mut self) {
@@ -214,12 +272,14 @@ impl Bottleneck {
         if self.is_in_startup() && !sample.is_backed_up {
             self.raise_capacity(sample.delivery_rate);
         }
+        self.record_peak_rates(sample);
         if delay.is_zero() || !sample.is_backlogged {
             if let Some(queue) = self
                 .queue
                 .take()
                 .filter(|queue| queue.measurement_count == 1 && sample.is_backlogged && sample.is_delivered)
                 && queue.delays[1] <= MAX_JITTER
+                && !self.is_near_overflow()
                 && now - queue.time < sample.round_duration.mul_f64(MIN_RESPONSE_ROUND_COUNT)
             {
                 self.estimate = queue.previous_estimate;
@@ -227,6 +287,7 @@ impl Bottleneck {
             }
             return false;
         }
+        let has_appeared_in_startup = self.is_in_startup() || self.estimate.episode_count == 0;
         if self.drain_factor < MIN_GAIN {
             self.estimate.gain = self.estimate.gain.min(MAX_CAUTIOUS_GAIN);
         }
@@ -235,6 +296,7 @@ impl Bottleneck {
             time: now,
             delays: [delay; 2],
             measurement_count: 0,
+            has_appeared_in_startup,
             peak_rate: 0.0,
             previous_estimate,
         });
@@ -242,6 +304,10 @@ impl Bottleneck {
             let is_foreign = queue.measurement_count + 1 >= FOREIGN_ROUND_COUNT
                 && delay > queue.delays[0].mul_f64(FOREIGN_FRACTION)
                 && sample.is_delivered;
+            if queue.is_foreign_to_startup(now, sample, delay) {
+                self.estimate.set_capacity(sample.delivery_rate.max(MIN_RATE));
+                return true;
+            }
             // A bottleneck that only this site fills would deliver as much as before.
             if is_foreign && sample.delay > MAX_JITTER && sample.delivery_rate < MAX_YIELDED_FRACTION * queue.peak_rate
             {
@@ -256,6 +322,18 @@ impl Bottleneck {
         false
     }
 
+    fn record_peak_rates(&mut self, sample: Sample) {
+        // The window of a lower rate has so few chunks that one sample says little.
+        if self.estimate.capacity < MIN_QUICK_CAPACITY {
+            return;
+        }
+        let PeakRates { sent, delivered } = self.peak_rates[0];
+        self.peak_rates[0] = PeakRates {
+            sent: sent.max(self.get_base_rate() * self.drain_factor),
+            delivered: if sample.is_backed_up { delivered } else { delivered.max(sample.delivery_rate) },
+        };
+    }
+
     /// Handles a `queue` that has stood throughout the window of `sample`, whose delivery rate is therefore the capacity.
     ///
     /// A busy receiver or the repair of a loss makes the delivery rate of one window wrong in either direction. So the
@@ -268,11 +346,15 @@ impl Bottleneck {
         // The capacity of a startup can stem from a packet train, which a policer passes at any rate.
         let carried_rate =
             if gain >= MAX_CAUTIOUS_GAIN { capacity.min(self.find_peak_rate(sample.delivery_rate)) } else { capacity };
+        // Until a lower rate can have arrived, the queue stems from the rate before the first measurement.
+        let earlier_rate =
+            if queue.measurement_count < 2 { self.peak_rates[1].sent.max(self.peak_rates[2].sent) } else { 0.0 };
+        let sent_fraction = (earlier_rate / carried_rate).max(if is_first { 1.0 } else { self.drain_factor });
         let min_fraction = match sample.is_backed_up && delay > MAX_JITTER && !is_first {
             true => MIN_CAPACITY_FRACTION,
             false if sample.is_least_share && delay <= MAX_JITTER => 1.0,
             false if growth < MIN_GAIN - 1.0 => 1.0,
-            false => MIN_GAIN * if is_first { 1.0 } else { self.drain_factor } / (1.0 + growth.max(0.0)),
+            false => (MIN_GAIN * sent_fraction / (1.0 + growth.max(0.0))).min(1.0),
         };
         let max_capacity = (capacity * gain.max(1.0)).max(self.history[0].min(self.history[1]));
         let capacity = sample.delivery_rate.clamp(min_fraction * carried_rate, max_capacity).max(MIN_RATE);
@@ -288,7 +370,7 @@ impl Bottleneck {
 
     /// Returns the highest delivery rate of the last rounds, and at least `min_rate`.
     fn find_peak_rate(&self, min_rate: f64) -> f64 {
-        self.history.into_iter().fold(min_rate, f64::max)
+        self.history.into_iter().chain(self.peak_rates.map(|rates| rates.delivered)).fold(min_rate, f64::max)
     }
 
     fn raise_capacity(&mut self, delivery_rate: f64) {
@@ -301,10 +383,14 @@ impl Bottleneck {
     }
 
     /// Lowers the capacity to the recent delivery rate, because the path has not carried more, and at least to `factor` times
-    /// the rate that has failed.
+    /// the rate that has failed. A `factor` below 1 means that a short queue has dropped packets.
     pub fn handle_overflow(&mut self, factor: f64) {
         let peak_rate = self.find_peak_rate(MIN_CAPACITY_FRACTION * self.estimate.capacity);
-        let capacity = peak_rate.min(self.estimate.capacity).min(factor * self.get_base_rate()).max(MIN_RATE);
+        let failed_rate = self.peak_rates.iter().map(|rates| rates.sent).fold(self.get_base_rate(), f64::max);
+        let capacity = peak_rate.min(self.estimate.capacity).min(factor * failed_rate).max(MIN_RATE);
+        if factor < 1.0 {
+            self.estimate.small_step_limit = Some(MAX_CAUTIOUS_GAIN * capacity);
+        }
         self.estimate.start_episode(capacity);
         self.set_capacity(capacity);
     }
@@ -314,6 +400,8 @@ impl Bottleneck {
     pub fn finish_round(&mut self, delivery_rate: f64, is_steady: bool, is_limiting: bool) {
         self.history.rotate_right(1);
         self.history[0] = delivery_rate;
+        self.peak_rates.rotate_right(1);
+        self.peak_rates[0] = PeakRates::default();
         self.jitter = self.jitter.mul_f64(JITTER_DECAY);
         if self.queue.as_ref().is_some_and(|queue| queue.measurement_count > 0) {
             return;

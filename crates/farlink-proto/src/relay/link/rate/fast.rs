@@ -24,11 +24,13 @@ const EMPTY_GATEWAY_DELAY: Duration = Duration::from_millis(2);
 const MIN_GATEWAY_RESERVE: f64 = 1.2;
 /// The streams are backed up if they hold more than this many rounds of bytes. Random loss adds less than one.
 const MAX_UNCONFIRMED_ROUND_COUNT: f64 = 1.8;
-/// An overflow lowers the rate at least by this factor.
+/// While the rate may overshoot, the streams hold at most this many rounds of the capacity. The path holds about 0.85,
+/// so the remainder fits a queue of one round trip.
+const MAX_OVERSHOOT_ROUND_COUNT: f64 = 1.4;
+/// An overflow lowers the rate that has caused it at least by this factor.
 const OVERFLOW_FACTOR: f64 = 0.9;
-/// After an overflow the rate is multiplied by this factor for `REPAIR_ROUND_COUNT` rounds, which leaves room for the retransmissions.
-const REPAIR_FACTOR: f64 = 0.5;
-const REPAIR_ROUND_COUNT: u32 = 2;
+/// A measurement beside loss-based flows assumes at most this multiple of the site's delivery rate.
+const MAX_SCALED_FACTOR: f64 = 1.25;
 /// A rate is delivered if this fraction of it arrives.
 const MIN_DELIVERED_FRACTION: f64 = 0.6;
 /// The first rate after the slow state, as a multiple of the capacity that it has measured.
@@ -49,11 +51,14 @@ struct Round {
     own_rate: f64,
     site_rate: f64,
     pacing_rate: f64,
+    /// The highest share that the siblings have used.
+    claimed_share: f64,
     /// The samples in which the streams were backed up, and those in which the link's queue was empty.
     backed_up_count: f64,
     empty_count: f64,
-    /// Whether frames waited for the pacer, and whether they waited at all.
+    /// Whether frames waited for the pacer, for a stream or a window, and for either.
     is_paced: bool,
+    is_blocked: bool,
     is_backlogged: bool,
 }
 
@@ -70,6 +75,8 @@ pub struct FastController {
     gateway: Bottleneck,
     competition: Competition,
     share: f64,
+    /// `Round::claimed_share` of the round before.
+    claimed_share: f64,
     serving_count: usize,
     /// Whether a startup has ended.
     is_measured: bool,
@@ -78,15 +85,16 @@ pub struct FastController {
     /// The mean pacing rate of the round before, which is what the delivery rate reflects.
     previous_rate: f64,
     was_backlogged: bool,
+    was_blocked: bool,
     backed_up_round_count: usize,
     /// When an overflow has last lowered the rate.
     overflow_time: Time,
-    /// Whether the streams are retransmitting what that overflow has dropped.
-    is_repairing: bool,
     /// Whether an outage has just ended. A delay then still lowers the rate, but nothing lowers the measured capacity.
     is_resuming: bool,
     /// `Bottleneck::get_episode_count` of the link at the start of the warm-up.
     warm_up_count: u32,
+    /// The link's capacity at the last change of the protocol.
+    other_protocol_capacity: f64,
     rate_limit: f64,
     /// From the last feedback.
     site_rate: f64,
@@ -106,17 +114,19 @@ impl FastController {
             gateway: Bottleneck::new(rate),
             competition: Competition::default(),
             share: 1.0,
+            claimed_share: 0.0,
             serving_count: 1,
             is_measured: false,
             restart: Restart::default(),
             round: Round::default(),
             previous_rate: rate,
             was_backlogged: false,
+            was_blocked: false,
             backed_up_round_count: 0,
             overflow_time: Time(0),
-            is_repairing: false,
             is_resuming: false,
             warm_up_count: 0,
+            other_protocol_capacity: 0.0,
             rate_limit: f64::INFINITY,
             site_rate: 0.0,
             round_duration: Duration::ZERO,
@@ -124,7 +134,13 @@ impl FastController {
     }
 
     fn get_link_rate(&self) -> f64 {
-        self.share * self.competition.get_rate().unwrap_or(self.link.get_base_rate())
+        self.share * self.link.get_base_rate().max(self.competition.get_rate().unwrap_or(0.0))
+    }
+
+    /// Returns the site's delivery rate if every relay delivered `own_rate`, within a bound. A sibling may start and end
+    /// its measurement at other times.
+    fn scale_to_site(&self, own_rate: f64, site_rate: f64) -> f64 {
+        (own_rate * self.serving_count as f64).clamp(site_rate, MAX_SCALED_FACTOR * site_rate)
     }
 
     fn get_gateway_rate(&self) -> f64 {
@@ -134,6 +150,13 @@ impl FastController {
     /// Returns the measured capacity of the link, or 0 during the first startup.
     pub fn get_capacity(&self) -> f64 {
         if self.is_measured { self.estimate_capacity() } else { 0.0 }
+    }
+
+    /// Returns the limit of this relay's unconfirmed bytes while its rate may be far above the link's capacity.
+    pub fn get_overshoot_window(&self, round_duration: Duration) -> Option<u64> {
+        let round_bytes = self.share * self.link.get_capacity() * round_duration.as_secs_f64();
+        (self.link.can_overshoot() && self.competition.get_rate().is_none())
+            .then_some((MAX_OVERSHOOT_ROUND_COUNT * round_bytes) as u64)
     }
 
     pub fn get_serving_count(&self) -> usize {
@@ -146,9 +169,17 @@ impl FastController {
 
     /// Returns whether two measurements have agreed since the start of the warm-up.
     pub fn has_converged(&self) -> bool {
-        self.link.get_episode_count() >= self.warm_up_count + 2
-            && self.link.is_settled()
-            && !self.competition.is_measuring()
+        self.link.get_episode_count() >= self.warm_up_count + 2 && self.link.is_settled() && !self.is_measuring()
+    }
+
+    /// Returns whether the site is measuring the capacity beside loss-based flows.
+    pub fn is_measuring(&self) -> bool {
+        self.competition.is_measuring()
+    }
+
+    /// See [`Bottleneck::is_near_overflow`].
+    pub fn is_near_overflow(&self) -> bool {
+        self.link.is_near_overflow()
     }
 
     pub fn repeat_convergence(&mut self) {
@@ -158,6 +189,12 @@ impl FastController {
     /// Tests the estimate soon, because it may date from a time when the link or a gateway was busy.
     pub fn repeat_probing(&mut self) {
         self.link.accelerate_probing();
+    }
+
+    /// Handles a change between TCP and QUIC. A firewall's losses may have lowered the capacity for only one of them.
+    pub fn handle_protocol_change(&mut self) {
+        let capacity = std::mem::replace(&mut self.other_protocol_capacity, self.link.get_capacity());
+        self.link.forget_overflows(capacity);
     }
 
     /// Starts again from `capacity`, after a time in which the link was too slow for this controller.
@@ -179,14 +216,14 @@ impl FastController {
     pub fn record_backlog(&mut self, is_paced: bool) {
         self.round.is_backlogged = true;
         self.round.is_paced |= is_paced;
+        self.round.is_blocked |= !is_paced;
     }
 
     /// Handles streams that lose far more packets than they do at random: a shallow queue or a policer is full.
     pub fn handle_overflow(&mut self, now: Time) {
-        let is_competing =
-            self.competition.get_rate().is_some() || self.competition.is_least_share(self.link.get_capacity());
+        let is_competing = self.is_measuring() || self.competition.is_least_share(self.link.get_capacity());
         if !self.has_recent_overflow(now) && !is_competing && !self.is_resuming {
-            (self.overflow_time, self.is_repairing, self.is_measured) = (now, true, true);
+            (self.overflow_time, self.is_measured) = (now, true);
             self.link.handle_overflow(OVERFLOW_FACTOR);
         }
     }
@@ -200,10 +237,18 @@ impl FastController {
         let equal_share = 1.0 / self.serving_count as f64;
         // On a full link, a sibling that delivers less is repairing losses, and leaves nothing.
         let is_full = self.link.has_queue() || self.has_recent_overflow(now) || self.round.backed_up_count > 0.0;
-        let max_share = if is_full { self.share.max(equal_share) } else { 1.0 };
-        self.share = match self.link.is_in_startup() {
-            true => equal_share,
-            false => compute_share(feedback, self.estimate_capacity()).min(max_share),
+        let share = compute_share(feedback, self.estimate_capacity());
+        self.round.claimed_share = self.round.claimed_share.max(1.0 - share);
+        let max_share = match () {
+            () if is_full => self.share,
+            // A short queue overflows if a sibling resumes its share, so the sibling must have left it for a whole round.
+            () if self.link.is_near_overflow() => 1.0 - self.claimed_share.max(self.round.claimed_share),
+            () => 1.0,
+        };
+        self.share = if self.link.is_in_startup() || self.is_measuring() {
+            equal_share
+        } else {
+            share.min(max_share.max(equal_share))
         };
     }
 
@@ -214,7 +259,10 @@ impl FastController {
                 .clamp(MIN_EMPTY_DELAY, MAX_EMPTY_DELAY);
         // In a startup, the bytes in flight left at a far higher rate than those of the last round.
         let sent_rate = self.previous_rate.max(if self.link.is_in_startup() { pacing_rate / 2.0 } else { 0.0 });
-        let path_bytes = feedback.round_duration.as_secs_f64() * feedback.own_rate.max(sent_rate);
+        let foreign_delay =
+            self.competition.get_rate().map(|_| feedback.link_queue_delay + feedback.return_queue_delay);
+        let path_duration = feedback.round_duration + foreign_delay.unwrap_or_default();
+        let path_bytes = path_duration.as_secs_f64() * feedback.own_rate.max(sent_rate);
         let expected_rates = 0.9 * pacing_rate.min(self.previous_rate)..1.2 * pacing_rate.max(self.previous_rate);
         let sample = Sample {
             delay: feedback.link_queue_delay.saturating_sub(empty_delay),
@@ -223,6 +271,7 @@ impl FastController {
             round_duration: feedback.round_duration,
             has_long_round_trip: feedback.has_long_round_trip,
             is_backlogged: (self.round.is_backlogged || self.was_backlogged) && !self.is_resuming,
+            is_blocked: self.round.is_blocked || self.was_blocked,
             is_backed_up: feedback.unconfirmed_bytes as f64 > MAX_UNCONFIRMED_ROUND_COUNT * path_bytes,
             is_delivered: expected_rates.contains(&feedback.own_rate),
             is_least_share: self.competition.is_least_share(self.link.get_capacity()),
@@ -237,35 +286,40 @@ impl FastController {
         let previous_rate = std::mem::replace(&mut self.previous_rate, pacing_rate);
         let is_delivered = own_rate > MIN_DELIVERED_FRACTION * pacing_rate.min(previous_rate);
         let is_backed_up = round.backed_up_count == round.sample_count;
-        self.was_backlogged = round.is_backlogged;
+        (self.was_backlogged, self.claimed_share) = (round.is_backlogged, round.claimed_share);
+        self.was_blocked = round.is_blocked;
         self.backed_up_round_count = if is_backed_up { self.backed_up_round_count + 1 } else { 0 };
         let is_competing = self.competition.get_rate().is_some();
         if round.is_backlogged {
             let is_steady = round.backed_up_count == 0.0 && !self.has_recent_overflow(now);
             let is_paced = round.is_paced && is_delivered && is_steady;
             let is_link_limiting = self.get_link_rate() < self.get_gateway_rate().min(self.rate_limit);
-            self.link.finish_round(site_rate, is_steady, is_paced && is_link_limiting && !is_competing);
+            self.link.finish_round(site_rate, is_steady, is_paced && is_link_limiting && !self.is_measuring());
             self.gateway.finish_round(own_rate, is_steady, is_paced);
             if (MIN_GATEWAY_RESERVE * self.get_link_rate()..f64::INFINITY).contains(&self.get_gateway_rate()) {
                 self.gateway = Bottleneck::new(own_rate);
             }
-            self.competition.record_sustained_rate(self.link.get_sustained_rate());
+            if is_steady && !self.is_measuring() {
+                self.competition.record_sustained_rate(self.link.get_sustained_rate());
+            }
             if self.link.get_sustained_rate() > self.restart.rate / 2.0 {
                 self.restart = Restart::default();
             }
         }
-        if is_competing {
-            let has_queue = round.empty_count == 0.0;
-            self.competition.finish_round(
-                now,
-                site_rate,
-                has_queue,
-                round.is_backlogged,
-                is_backed_up && !is_delivered,
-            );
-            self.link.set_capacity(self.competition.get_share());
-        } else if self.backed_up_round_count >= HISTORY_LENGTH - 1 && round.is_backlogged {
+        if self.backed_up_round_count >= HISTORY_LENGTH - 1 && round.is_backlogged && !self.is_measuring() {
             self.link.handle_overflow(1.0);
+            self.competition.limit_share(now, self.link.get_capacity());
+        }
+        if is_competing {
+            let rates = [self.scale_to_site(own_rate, site_rate), site_rate];
+            if let Some(capacity) =
+                self.competition.finish_round(now, rates, round.empty_count == 0.0, round.is_backlogged)
+            {
+                self.link.set_capacity(capacity.max(self.competition.get_share()));
+                (self.overflow_time, self.backed_up_round_count) = (now, 0);
+            } else if self.link.get_capacity() < self.competition.get_share() {
+                self.link.set_capacity(self.competition.get_share());
+            }
         }
     }
 }
@@ -292,7 +346,6 @@ impl RateControl for FastController {
     fn handle_feedback(&mut self, now: Time, feedback: &Feedback, rate_limit: f64) {
         (self.serving_count, self.rate_limit) = (feedback.count_serving_relays(), rate_limit);
         (self.site_rate, self.round_duration) = (feedback.site_rate, feedback.round_duration);
-        self.is_repairing &= now - self.overflow_time < REPAIR_ROUND_COUNT * feedback.round_duration;
         self.is_resuming = feedback.is_after_outage && self.is_measured;
         // A relay that has just started joins siblings that fill the link.
         if !self.is_measured && feedback.sibling_capacity > 2.0 * self.link.get_base_rate() {
@@ -302,10 +355,15 @@ impl RateControl for FastController {
         self.update_share(now, feedback);
         let pacing_rate = self.get_rate();
         let [link_sample, gateway_sample] = self.create_samples(feedback, pacing_rate);
-        if self.competition.get_rate().is_none() && self.link.handle_sample(now, link_sample) {
-            self.competition.start_competition();
+        self.competition
+            .handle_delivery_rate(self.scale_to_site(feedback.own_rate, feedback.site_rate), link_sample.is_backed_up);
+        if !self.is_measuring() && self.link.handle_sample(now, link_sample) {
+            self.competition.start_competition(now, feedback.site_rate);
         }
-        self.gateway.handle_sample(now, gateway_sample);
+        // The overflows of a measurement delay the heartbeats of single relays.
+        if !self.is_measuring() {
+            self.gateway.handle_sample(now, gateway_sample);
+        }
         self.is_measured |= !self.link.is_in_startup();
 
         if self.is_resuming {
@@ -326,14 +384,14 @@ impl RateControl for FastController {
     }
 
     fn get_rate(&self) -> f64 {
-        let link_factor = if self.competition.get_rate().is_some() { 1.0 } else { self.link.get_drain_factor() };
+        let least_factor = self.share * self.competition.get_rate().unwrap_or(0.0) / self.get_link_rate();
+        let link_factor = self.link.get_drain_factor().max(least_factor);
         let base_rate = self.get_link_rate().min(self.get_gateway_rate()).min(self.rate_limit);
-        let repair_factor = if self.is_repairing { REPAIR_FACTOR } else { 1.0 };
-        (base_rate * link_factor.min(self.gateway.get_drain_factor()).min(repair_factor)).max(MIN_RATE)
+        (base_rate * link_factor.min(self.gateway.get_drain_factor())).max(MIN_RATE)
     }
 
     fn estimate_capacity(&self) -> f64 {
-        self.competition.get_rate().map_or(self.link.get_capacity(), |_| self.competition.get_share())
+        self.link.get_capacity()
     }
 
     fn is_rate_low(&self) -> bool {

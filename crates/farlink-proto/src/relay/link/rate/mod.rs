@@ -9,6 +9,8 @@ mod bottleneck;
 mod competition;
 mod fast;
 mod share;
+#[cfg(test)]
+mod shared_link_tests;
 mod slow;
 #[cfg(test)]
 mod tests;
@@ -47,6 +49,8 @@ pub(super) struct Feedback {
     /// The queueing delay of this relay's heartbeats, and the least one of any sending relay of this site.
     pub queue_delay: Duration,
     pub link_queue_delay: Duration,
+    /// The queueing delay of the feedback itself.
+    pub return_queue_delay: Duration,
     pub round_duration: Duration,
     pub has_long_round_trip: bool,
     /// The period over which the delivery rates are averaged.

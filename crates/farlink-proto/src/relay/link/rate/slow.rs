@@ -15,6 +15,9 @@ const FAST_CAPACITY: f64 = 2e5;
 /// One frame changes the estimate by at most these factors.
 const MIN_GAIN: f64 = 0.5;
 const MAX_GAIN: f64 = 4.0;
+/// A frame that raises the estimate by this factor is followed by a longer one at once. Beside the queue of other users'
+/// flows, each shows only a little more than the one before.
+const MIN_REPEAT_GAIN: f64 = 1.5;
 /// The factor by which each slower frame lowers `SlowController::peak_capacity`.
 const PEAK_DECAY: f64 = 0.85;
 /// A lower bound of the bytes that cross the link until the dialer has authenticated its peer.
@@ -91,7 +94,7 @@ impl RateControl for SlowController {
         }
         let gain = (length as f64 / duration.as_secs_f64() / self.capacity).clamp(MIN_GAIN, MAX_GAIN);
         self.capacity = (self.capacity * gain).clamp(MIN_CAPACITY, 2.0 * FAST_CAPACITY);
-        gain == MAX_GAIN && self.capacity < FAST_CAPACITY
+        gain >= MIN_REPEAT_GAIN && self.capacity < FAST_CAPACITY
     }
 
     fn get_rate(&self) -> f64 {

@@ -65,15 +65,38 @@ fn overflow_lowers_the_rate_to_the_earlier_delivery_rate() {
     let mut fixture = Fixture::create_overshooting(CAPACITY, &[]);
     fixture.controller.handle_overflow(fixture.now);
     fixture.run_rounds(1, 0.3 * CAPACITY, 0);
-    assert!(fixture.get_rate() < 0.5 * CAPACITY, "the retransmissions have no room");
+    fixture.assert_rate_is_below_capacity(0.97);
     fixture.run_rounds(1, 1.3 * CAPACITY, 0);
     fixture.run_rounds(4, 0.98 * CAPACITY, 0);
     fixture.assert_rate_is_below_capacity(0.97);
 }
 
 #[test]
+fn late_loss_report_does_not_lower_a_rate_that_the_delay_has_lowered() {
+    let mut fixture = Fixture::create_overshooting(CAPACITY, &[]);
+    fixture.run_rounds(2, 0.5 * CAPACITY, 4);
+    fixture.controller.handle_overflow(fixture.now);
+    fixture.run_rounds(1, CAPACITY, 0);
+    fixture.assert_rate_is_below_capacity(0.97);
+}
+
+#[test]
+fn steps_stay_small_after_an_overflow_until_the_link_carries_far_more() {
+    let mut fixture = Fixture::create_settled();
+    fixture.controller.handle_overflow(fixture.now);
+    let mut run_round = || {
+        let rate = fixture.get_rate();
+        fixture.run_rounds(1, rate, 0);
+        (rate / CAPACITY, fixture.get_rate() / rate)
+    };
+    let steps = Vec::from_iter((0..60).map(|_| run_round()));
+    assert!(steps.iter().all(|(rate, step)| !(0.95..1.1).contains(rate) || *step < 1.01), "{steps:?}");
+    assert!(steps[59].0 > 2.0, "{steps:?}");
+}
+
+#[test]
 fn stall_without_a_queue_or_behind_a_deep_one_is_no_overflow() {
-    // Draining the queue takes a third of the rate. An overflow would take half of the remainder.
+    // Draining the queue takes a third of the rate.
     for (queue_milliseconds, min_fraction) in [(0, 1.2), (30, 0.6)] {
         let mut fixture = Fixture::create_overshooting(CAPACITY, &[]);
         fixture.feedback.unconfirmed_bytes = 200_000_000;

@@ -123,7 +123,8 @@ pub(super) struct LinkTransport {
     /// When the link last had a queue of `MIN_OVERFLOW_DELAY` or delayed heartbeats, and when it was last idle.
     congestion_time: Time,
     idle_time: Time,
-    /// When the link last had a queue of `MIN_FULL_DELAY`.
+    /// When the link last had a queue of `MIN_OVERFLOW_DELAY`, and one of `MIN_FULL_DELAY`.
+    long_queue_time: Time,
     full_time: Time,
     udp_input_time: Option<Time>,
     slow_start: SlowStart,
@@ -155,6 +156,7 @@ impl LinkTransport {
             sample_time: Time(0),
             congestion_time: Time(0),
             idle_time: Time(0),
+            long_queue_time: Time(0),
             full_time: Time(0),
             udp_input_time: None,
             slow_start: SlowStart::default(),
@@ -229,6 +231,9 @@ impl LinkTransport {
         if is_delayed || queue_delay > MIN_OVERFLOW_DELAY {
             self.congestion_time = now;
         }
+        if queue_delay > MIN_OVERFLOW_DELAY {
+            self.long_queue_time = now;
+        }
         if queue_delay > MIN_FULL_DELAY {
             self.full_time = now;
         }
@@ -289,6 +294,9 @@ impl LinkTransport {
         if context.job.bulk_transport == BulkTransport::Auto {
             self.select_protocol(now, context, estimate, peers);
         }
+        if self.uses_udp != old_choice.0 {
+            estimate.get_controller_mut().handle_protocol_change();
+        }
         if (self.uses_udp, self.reason) != old_choice {
             context.push_event(RelayEvent::TransportChanged { site: self.site, status: self.get_status(now) });
         }
@@ -337,11 +345,12 @@ impl LinkTransport {
             if peer.is_live() && has_current_feedback(now, estimate, peer) { counts } else { PacketCounts::default() }
         });
         let counts = counts.fold(PacketCounts::default(), PacketCounts::add_counts);
-        // The controller already responds to the delay of a long queue.
         let has_short_queue = now - self.congestion_time > QUEUE_HOLD_DURATION;
         let is_full = now - self.full_time < QUEUE_HOLD_DURATION;
         let report_delay = 2 * (estimate.get_round_duration() + SAMPLE_INTERVAL);
-        let is_overflow = self.loss.detect_overflow(now, &peer_counts, report_delay, is_full) && has_short_queue;
+        // The controller already responds to the delay of a long queue. A full short one delays heartbeats by dropping them.
+        let is_delay_short = has_short_queue || (is_full && now - self.long_queue_time > QUEUE_HOLD_DURATION);
+        let is_overflow = self.loss.detect_overflow(now, &peer_counts, report_delay, is_full) && is_delay_short;
         // An outage loses all packets at any rate.
         let is_heard = peers.iter().any(|peer| peer.get_session().has_recent_echo(now, estimate.get_round_duration()));
         if is_overflow && is_heard {
