@@ -18,6 +18,7 @@ Decisions:
 - [A link that becomes very slow](slow-link.md)
 - [Windows that follow the link](windows-that-follow-the-link.md)
 - [A model-based rate controller](rate-controller-model.md)
+- [Short queues, and queues that other flows fill](short-and-shared-queues.md)
 
 Bugs:
 
@@ -30,6 +31,7 @@ Bugs:
 - [Relays with separate peers exceeded `max_rate`](bug-separate-peers-exceed-max-rate.md)
 - [A relay behind a slow gateway competed with its own queue](bug-slow-gateway-competes.md)
 - [A slow gateway can cost more than its share](bug-slow-gateway-costs-more.md)
+- [The startup overflowed the queue, and a drain then resent data](bug-startup-overflows-the-queue.md)
 - [A link that had recovered stayed slow](bug-slow-state-with-jitter.md)
 - [Small messages beside fields exceeded `max_rate`](bug-small-messages-exceed-max-rate.md)
 - [A node that loses large packets delays healthy nodes](bug-stalled-node-takes-the-grants.md)

@@ -6,6 +6,39 @@ Beside Reno flows that want more than the link, the first exchange took 3.8 to 6
 **Method.** A temporary trace of each relay's rate, delivery rate, queueing delay, lost packets and model at every heartbeat, on sockets and in the simulator. The simulator has no loss-based neighbors, so the
 controller's unit tests got a fluid model of a link with Reno flows. Unless a table says otherwise, the figures on sockets are single runs of 8 + 8 MPI ranks on 12 cores of a busy machine, and all are multiples of the floor.
 
+## Result
+
+`farlink bench --exchanges 3` on an idle 32-core machine, before and after alternately, three runs each. Under 1% of the packets were late.
+
+| Options | First exchange: before | After | Later: before | After | Control p99 (ms): before | After |
+| --- | --- | --- | --- | --- | --- | --- |
+| `--ranks 48 --queue 5ms` | 1.16–1.34 | 1.12–1.22 | 1.02–1.15 | 1.01–1.02 | 29–34 | 28–29 |
+| `--ranks 24 --bytes 600MB --rate 2Gbps --competing-traffic 3Gbps` | 4.2–6.2 | 2.3–3.2 | 2.4–3.0 | 1.8–2.2 | 180–1,397 | 153–378 |
+| `--ranks 48 --unprivileged`, two exchanges | 1.01–1.02 | 1.01 | 1.01–1.02 | 1.01 | 30–32 | 29–30 |
+
+In the second row the other flows kept 765 to 916 Mbps, instead of 1,067 to 1,207. Other links, one run each on the busy machine, of nearly the final version:
+
+| Link | Before | After | The flows' Mbps: before; after |
+| --- | --- | --- | --- |
+| 4 Gbps, 5 ms, an earlier version | 1.14, 1.13, 1.03, 1.02 | 1.14, 1.02, 1.02, 1.02 | |
+| 2 Gbps, 5 ms, flows that want 500 Mbps | 1.27, 1.36, 1.37 | 1.33, 1.36, 1.37 | 389; 465 |
+| 1 Gbps, 5 ms, flows that want 1.5 Gbps | 2.00, 1.74, 1.82 | 2.29, 2.30, 2.29 | 366; 452 |
+| 2 Gbps, 5 ms, `--udp` ¹ | 1.07, 1.03, 1.06, 1.03 | 1.02, 1.02, 1.02, 1.02 | |
+| 2 Gbps, 5 ms ¹ | 1.26, 1.15, 1.20 | 1.14, 1.22, 1.18 | |
+| 1 Gbps, flows that want 1.5 Gbps ¹ | 5.27, 2.83, 2.93 | 1.83, 1.53, 1.87 | 558; 272 |
+| The same for ten exchanges ¹ | | 1.6 to 2.9 | 391 |
+| 2 Gbps, 0.1% loss ¹ | 1.05, 1.04, 1.05 | 1.04, 1.04, 1.04 | |
+
+¹ An ordinary user, CUBIC and MTU 1500.
+
+**What stands in the way.**
+
+- *The first exchange in a short queue.* The warm-up ends with an overflow, and small steps need over a second for the last 10%. The traces also have overflows below the capacity in the first second of an exchange, when the processors are busiest.
+- *A short queue without BBR.* After each idle period, CUBIC's slow start holds bytes back and then releases them unpaced, which overflows the queue at any pacing rate: the trace has 4 to 12% of loss in each exchange. QUIC alone takes 1.02 there. Keeping
+  such a link on QUIC by default was not tried; it needs a test that a queue is really short, or one stray overflow would cost a fast link the processor time of QUIC for good.
+- *The first exchange beside other flows.* If their queue comes and goes within five rounds, it looks like the site's own. In two of six traced runs, one direction began its measurement only 9 s after the relays' start.
+- *The cost to those flows.* A measurement halves their windows several times. Reno at an MTU of 1,500 needs about 15 s to take its half back, and the site uses the remainder meanwhile. An exchange that contains a measurement also has the higher control p99.
+
 ## A short queue
 
 The trace was a sawtooth between 950 and 1,460 MB/s on a link of 1,230. [Earlier attempts](lossy-link-feedback.md#a-shallow-queue) had each changed the probing, and gained nothing, because the model
@@ -65,5 +98,7 @@ The last was kept. It finds 0.73 to 0.92 of the capacity, so the share rose from
 
 **Wrong guess.** *A flat queue in a startup is foreign.* The [startup's window](bug-startup-overflows-the-queue.md) holds the site's own queue flat too, and a clean link then got a measurement: its control p99 went from 61 to 283 ms in the worst of 60 seeds.
 Hence the condition that only the pacer limits.
+
+**Not tested.** A link that slows to just below the site's share during a competition. As before, only backed-up streams lower that share, so a small loss could keep the queue full.
 
 **Not built.** A short pause of the site shortens the flows' queue by the omitted bytes ÷ the capacity, which would measure the capacity without any loss. It needs siblings that pause together, and delays that are aligned with the pause.

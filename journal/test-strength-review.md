@@ -31,7 +31,7 @@ The new cases for the memory limit, UDP loss and the QUIC windows failed with th
 | b015a5dc, cfb81cfb | `drain` and `status` | As strict | Each removed case of a drain has a successor in `route_tests.rs`, and the remote ranks count too. Cases of the removed stall reports went with their inputs |
 | 2432ee01 | Stall evidence | Not read again | It has had an independent check, and made the checker stricter |
 | ca38772b | The rate controller's unit tests | **Weaker** in three cases | Each has a successor. But the test of an overflow calls `handle_overflow` instead of causing one; a stall behind a deep queue may lower the rate to 0.6 of the capacity; and a collapsed rate may restart three times instead of once. The last two are the new design. Also, the known issue of a flood toward a slow LAN accepts a second cause, `Silent` |
-| None | `drains_resend_nothing_and_a_slow_link_almost_nothing`, and `scenarios::sensor_power_loss` on real processes | **Pass by their seeds** | The assertions are strict, but [2.5](named-runs.md#a-wrong-guess-one-byte-is-free) to [7%](rate-controller-model.md) of the seeds resend. Six seeds miss that with a probability of 65 to 86%, and any change of the timing draws again. Needs a warm-up that does not overflow the queue, and then hundreds of seeds |
+| None | `drains_resend_nothing_and_a_slow_link_almost_nothing`, and `scenarios::sensor_power_loss` on real processes | **Pass by their seeds** | The assertions are strict, but [2.5](named-runs.md#a-wrong-guess-one-byte-is-free) to [7%](rate-controller-model.md) of the seeds resend. Six seeds miss that with a probability of 65 to 86%, and any change of the timing draws again. [The warm-up no longer overflows the queue](bug-startup-overflows-the-queue.md), and hundreds of seeds now pass |
 | None | `default_settings_fill_100_gbps`, `three_relays_keep_100_gbps_after_a_drain` | **Pass by their seeds** | [Seed 2 fails without the pacer's interval](forwarding-cost.md), for an unknown reason, so other seeds may fail with it. Needs that cause, and a campaign of seeds |
 | c236d211 | All changed tests | As strict | Five known issues became regression tests of the same faults: shared-memory input, late answers, a death in the native finalize, a silent site, and a script that goes on. The other changes add cases or assertions. No scenario or checker rule changed |
 | 2054d1ed, 4bd825d0 | Campaigns | As strict, for the new rules | A supplied checkpoint is now refused, with every disk unchanged. A rollback without the removal at every site has its own test. The hidden checkpoint still appears between the offer and the attempt. Commands that finish now run ranks, and `command_without_a_join_is_no_finish` has the others. Processes that escape use `setsid`, and `ranks_in_another_process_group_end_with_their_launch` has the earlier way |
