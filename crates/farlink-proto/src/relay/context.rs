@@ -86,7 +86,7 @@ impl Context {
             start_time: now,
             is_serving: false,
             budget: Budget::new(&job),
-            delivery: Delivery::new(job.sites.len()),
+            delivery: Delivery::new(job.sites.len(), job.relays.len()),
             table: ConnectionTable::default(),
             clock: Clock::new(now),
             timers: Timers::new(now),

@@ -10,20 +10,22 @@ use crate::wire::routed::{
 };
 use crate::{Cause, Frame, Lane, Time, WireError};
 
+/// The previous hop of a routed frame.
+pub(crate) enum FrameSender {
+    Rank(RunKey, u32),
+    /// A relay of another site, by its index in the job.
+    Peer(usize),
+}
+
 impl RelayEngine {
-    /// Forwards a frame from the local rank `sender`, or else from a peer relay.
-    pub(crate) fn forward_frame(
-        &mut self,
-        now: Time,
-        frame: Frame,
-        sender: Option<(RunKey, u32)>,
-    ) -> Result<(), WireError> {
+    pub(crate) fn forward_frame(&mut self, now: Time, frame: Frame, sender: FrameSender) -> Result<(), WireError> {
         let route: Route = frame.decode_message()?;
-        if sender.is_some_and(|sender| sender != (route.run_key, route.source)) {
-            return Err(WireError("the frame is misrouted"));
-        }
-        let result =
-            self.with_slot(route.run_key, |engine| engine.check_and_route_frame(now, route, frame, sender.is_none()));
+        let peer = match sender {
+            FrameSender::Peer(relay) => Some(relay),
+            FrameSender::Rank(key, rank) if (key, rank) == (route.run_key, route.source) => None,
+            FrameSender::Rank(..) => return Err(WireError("the frame is misrouted")),
+        };
+        let result = self.with_slot(route.run_key, |engine| engine.check_and_route_frame(now, route, frame, peer));
         result.unwrap_or_else(|| {
             self.context.drop_frame(route, false);
             Ok(())
@@ -35,20 +37,21 @@ impl RelayEngine {
         now: Time,
         route: Route,
         frame: Frame,
-        is_inbound: bool,
+        peer: Option<usize>,
     ) -> Result<(), WireError> {
         let is_local = self.context.job.sites[self.context.site].ranks.contains(&route.destination);
-        if route.source.max(route.destination) >= self.context.job.get_world_size() || (is_inbound && !is_local) {
+        if route.source.max(route.destination) >= self.context.job.get_world_size() || (peer.is_some() && !is_local) {
             return Err(WireError("the frame is misrouted"));
         }
-        self.route_frame(now, route, frame)
+        self.route_frame(now, route, frame, peer.unwrap_or(self.context.relay))
     }
 
-    fn route_frame(&mut self, now: Time, route: Route, frame: Frame) -> Result<(), WireError> {
+    /// `source_relay` is the first relay of the frame's path.
+    fn route_frame(&mut self, now: Time, route: Route, frame: Frame, source_relay: usize) -> Result<(), WireError> {
         let site = self.context.job.find_site_of_rank(route.destination);
         if site == self.context.site {
             let (route, frame) = self.answer_query_for_exited_rank(route, &frame).unwrap_or((route, frame));
-            return self.deliver_frame(now, route, frame);
+            return self.deliver_frame(now, route, frame, source_relay);
         }
         let length = frame.get_length() as u64;
         if Defect::AcknowledgeAtRelay.is_active() {
@@ -104,7 +107,13 @@ impl RelayEngine {
         })
     }
 
-    fn deliver_frame(&mut self, now: Time, route: Route, mut frame: Frame) -> Result<(), WireError> {
+    fn deliver_frame(
+        &mut self,
+        now: Time,
+        route: Route,
+        mut frame: Frame,
+        source_relay: usize,
+    ) -> Result<(), WireError> {
         let attachment = self.slot.attachments.get_attachment(route.destination);
         let Some((connection, attachment)) =
             attachment.and_then(|attachment| Some((attachment.get_connection(route.lane)?, attachment)))
@@ -116,7 +125,13 @@ impl RelayEngine {
         if route.lane == Lane::Control {
             self.context.statistics.control_frames += 1;
             deliver_control_frame(&mut self.context, connection, frame);
-        } else if self.slot.attachments.deliver_bulk_frame(now, &mut self.context, connection, route, frame) {
+        } else if self.slot.attachments.deliver_bulk_frame(
+            now,
+            &mut self.context,
+            connection,
+            (route, source_relay),
+            frame,
+        ) {
             self.answer_source(now, route, |transmission| Body::Queued { transmission });
         }
         self.record_held_bytes();
@@ -138,7 +153,7 @@ impl RelayEngine {
         let reverse =
             Route { source, destination, transmission: None, lane: Lane::Control, is_redundant: true, ..route };
         let frame = encode_routed_frame(reverse, &create_body(transmission), Bytes::new());
-        self.route_frame(now, reverse, frame).expect("a frame without payload needs no conversion");
+        self.route_frame(now, reverse, frame, self.context.relay).expect("a frame without payload needs no conversion");
     }
 
     pub(crate) fn sum_held_bytes(&self) -> u64 {

@@ -44,6 +44,7 @@ use self::clock::Clock;
 use self::context::{Context, PeerRole, Role};
 use self::control_loans::LoanPool;
 use self::drain::Drain;
+use self::forward::FrameSender;
 use self::link::{LinkInput, LocalState, Peer, SiteLink};
 use self::listener::{Listener, check_hello, decode_hello};
 use self::prober::{Answer, Prober};
@@ -267,7 +268,9 @@ impl RelayEngine {
                 let result = hello.and_then(|hello| self.handle_hello(now, id, network, hello));
                 self.listener.answer_client(now, &mut self.context, id, network, result);
             }
-            Role::Rank { key, rank, .. } if frame.is_routed => self.forward_frame(now, frame, Some((key, rank)))?,
+            Role::Rank { key, rank, .. } if frame.is_routed => {
+                self.forward_frame(now, frame, FrameSender::Rank(key, rank))?
+            }
             Role::Rank { key, rank, .. } => {
                 let result = self.with_slot(key, |engine| {
                     let RunSlot { attachments, membership, .. } = &mut *engine.slot;
@@ -350,7 +353,7 @@ impl RelayEngine {
 
     fn handle_link_input(&mut self, now: Time, relay: usize, input: LinkInput) -> Result<(), WireError> {
         match input {
-            LinkInput::Routed(frame) => self.forward_frame(now, frame, None)?,
+            LinkInput::Routed(frame) => self.forward_frame(now, frame, FrameSender::Peer(relay))?,
             LinkInput::Reports { time, echo_time, slots } => {
                 self.handle_slot_reports(now, relay, time, slots);
                 echo_time.into_iter().for_each(|time| self.record_echo(now, relay, time));

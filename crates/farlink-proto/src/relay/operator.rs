@@ -7,6 +7,7 @@ use farlink_config::Job;
 
 use super::RelayEngine;
 use super::api::{DrainState, OperatorRequest, RelayEvent, RelayStatistics, RelayStatus, RunStatus};
+use super::forward::FrameSender;
 use super::link::SiteLink;
 use super::run::launches::LaunchRecord;
 use super::run::runs::RunState;
@@ -263,7 +264,7 @@ impl RelayEngine {
         let body = Body::Join(JoinMessage::Exited { incarnation, status: status.to_owned() });
         for leader in list_join_recipients(&self.context.job, rank).iter_ranks() {
             let frame = encode_routed_frame(Route::for_join(self.slot.key, rank, leader), &body, Bytes::new());
-            self.forward_frame(now, frame, Some((self.slot.key, rank)))
+            self.forward_frame(now, frame, FrameSender::Rank(self.slot.key, rank))
                 .expect("the route is valid, and the frame has no payload");
         }
     }

@@ -390,7 +390,7 @@ pub(crate) struct PeerHeartbeat {
     pub bulk_input_age_microseconds: Option<u64>,
     /// The most unconfirmed bytes that the receiver may have toward the sender.
     pub window: u64,
-    /// The receiver's part of the bytes that the sender's ranks have not read, if they use subsets of their relays.
+    /// The bytes from the receiver that the sender's ranks have not read, if they use subsets of their relays.
     pub delivery_bytes: u64,
     /// The bulk streams that the sender needs.
     pub requested_streams: StreamCounts,

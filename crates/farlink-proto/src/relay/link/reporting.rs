@@ -7,7 +7,7 @@ use super::estimate::{LinkEstimate, MIN_SLOW_HEARTBEAT_INTERVAL};
 use super::feedback::measure_link_queue;
 use super::peer::Peer;
 use super::sizing::compute_inbound_window;
-use super::source_windows::{MAX_EQUAL_SOURCE_COUNT, SourceWindows, count_serving_sources};
+use super::source_windows::{MAX_EQUAL_SOURCE_COUNT, SourceWindows};
 use crate::Time;
 use crate::relay::context::Context;
 use crate::relay::run::slot::SlotList;
@@ -124,7 +124,6 @@ impl Reporter<'_> {
         let Self { now, estimate, local, .. } = *self;
         let stream_counts = peer.get_streams_mut().list_read_counts(self.context, is_complete);
         let session = peer.get_session();
-        let source_count = count_serving_sources(sources);
         let has_subsets = local.has_relay_subsets(self.context.site);
         let heartbeat = PeerHeartbeat {
             timestamp: session.create_timestamp(&self.context.clock),
@@ -142,7 +141,7 @@ impl Reporter<'_> {
             held_bytes: peer.get_streams().get_held_bytes(),
             bulk_input_age_microseconds: session.get_bulk_input_time().map(|time| (now - time).as_micros() as u64),
             window,
-            delivery_bytes: if has_subsets { local.delivery_bytes / source_count } else { 0 },
+            delivery_bytes: if has_subsets { self.context.delivery.get_source_bytes(peer.get_relay()) } else { 0 },
             requested_streams: self.stream_counts,
             heartbeat_period: period,
             capacity: if estimate.is_slow() { 0 } else { estimate.get_controller().get_capacity() as u64 },

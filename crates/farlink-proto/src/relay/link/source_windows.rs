@@ -52,7 +52,7 @@ impl SourceWindows {
 }
 
 /// Returns the number of `sources` that serve, and at least 1.
-pub(super) fn count_serving_sources(sources: &[SourceReport]) -> u64 {
+fn count_serving_sources(sources: &[SourceReport]) -> u64 {
     sources.iter().filter(|source| source.is_serving).count().max(1) as u64
 }
 

@@ -15,6 +15,7 @@ use self::table::RankTable;
 use crate::load::{compute_batch_delay, compute_load_allowance};
 use crate::relay::RelayEngine;
 use crate::relay::context::{Context, Role};
+use crate::relay::delivery::FrameSources;
 use crate::relay::run::launches::LaunchRecord;
 use crate::relay::run::runs::Runs;
 use crate::relay::unconfirmed::Unconfirmed;
@@ -56,6 +57,7 @@ pub(crate) struct Attachment {
     connections: [Option<ConnectionId>; 2],
     /// The frames on the bulk connection.
     unconfirmed: Unconfirmed,
+    frame_sources: FrameSources,
     clock: PeerClock,
     /// A lower bound of the time at which the rank sent its last heartbeat.
     heartbeat_time: Option<Time>,
@@ -81,6 +83,7 @@ impl Attachment {
             run_id: None,
             connections: [None; 2],
             unconfirmed: Unconfirmed::default(),
+            frame_sources: FrameSources::default(),
             clock: PeerClock::default(),
             heartbeat_time: None,
             input_time: now,
@@ -235,7 +238,7 @@ impl Attachments {
         } else {
             let unconfirmed = std::mem::take(&mut attachment.unconfirmed);
             self.delivery_bytes -= unconfirmed.get_bytes();
-            context.delivery.release_bytes(unconfirmed.get_bytes());
+            context.delivery.release_bytes(&mut std::mem::take(&mut attachment.frame_sources), unconfirmed.get_bytes());
             self.grants.close_account(rank);
             context.report_lost_frames(unconfirmed.iter_routes());
         }
@@ -292,7 +295,7 @@ impl Attachments {
                 self.grants.add_urgent_requests(rank, &urgent_sites)?;
                 let released_bytes = attachment.unconfirmed.confirm_frames(read_bytes);
                 self.delivery_bytes -= released_bytes;
-                context.delivery.release_bytes(released_bytes);
+                context.delivery.release_bytes(&mut attachment.frame_sources, released_bytes);
                 Ok(RankInput::Backlog)
             }
             RankMessage::Stall { peer, duration } => Ok(RankInput::Stall { peer, duration }),
@@ -310,10 +313,11 @@ impl Attachments {
         now: Time,
         context: &mut Context,
         connection: ConnectionId,
-        route: Route,
+        (route, source_relay): (Route, usize),
         frame: Frame,
     ) -> bool {
-        let unconfirmed = &mut self.table.get_mut(&route.destination).expect("the rank has a connection").unconfirmed;
+        let Attachment { unconfirmed, frame_sources, .. } =
+            self.table.get_mut(&route.destination).expect("the rank has a connection");
         let weighted_bytes = context.delivery.weigh_bytes(unconfirmed.get_bytes(), self.delivery_bytes);
         if weighted_bytes >= context.budget.delivery {
             context.delivery.record_long_queue(now);
@@ -324,7 +328,7 @@ impl Attachments {
             && weighted_bytes >= (context.budget.delivery / LONG_QUEUE_DIVISOR).max(MIN_LONG_QUEUE_SUM);
         let length = frame.get_length() as u64;
         unconfirmed.add_frame(context.table.send_frame(connection, frame), length, Some(route));
-        context.delivery.add_frame(now, length);
+        context.delivery.add_frame(now, frame_sources, source_relay, length);
         self.delivery_bytes += length;
         context.statistics.inbound_bytes += length;
         if is_queue_long {
