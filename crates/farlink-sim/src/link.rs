@@ -132,12 +132,12 @@ impl Links {
 
     /// Queues `bit_count` bits at the machines of both `hosts`, and returns when they have passed.
     fn pass_machines(&mut self, now: Duration, hosts: [Host; 2], bit_count: u64) -> Duration {
-        let mut end_time = now;
+        let (mut end_time, is_lan) = (now, self.find_path(hosts[0], hosts[1]).is_none());
         for id in self.iter_machines(hosts) {
             let Some((machine, queue_end)) = self.machine_queues.get_mut(&id) else { continue };
             *queue_end =
                 now.max(*queue_end) + Duration::from_nanos(bit_count * 1_000_000_000 / machine.bits_per_second);
-            end_time = end_time.max(*queue_end + machine.delay);
+            end_time = end_time.max(*queue_end + machine.delay * u32::from(is_lan));
         }
         end_time
     }

@@ -12,7 +12,8 @@ use crate::{RandomStream, create_random};
 
 /// The mean rate of a machine, for both directions together. A gateway forwards half of it.
 const MEAN_BITS_PER_SECOND: f64 = 4.4e9;
-/// One node in this many is slow. Its rate is divided by `SLOW_RATE_DIVISOR`.
+/// One gateway and one node in this many are slow. Their rates are divided by `SLOW_RATE_DIVISOR`.
+const SLOW_GATEWAY_INTERVAL: u32 = 7;
 const SLOW_NODE_INTERVAL: u32 = 10;
 const SLOW_RATE_DIVISOR: u64 = 2;
 
@@ -21,7 +22,7 @@ const SLOW_RATE_DIVISOR: u64 = 2;
 pub struct Machine {
     /// The rate of all that it sends and receives together.
     pub bits_per_second: u64,
-    /// The time for which each packet waits for a processor, beyond the queue.
+    /// The time for which each packet of its LAN waits for a processor, beyond the queue.
     pub delay: Duration,
 }
 
@@ -36,12 +37,13 @@ pub struct Machines {
 
 impl Machines {
     /// Draws machines like those of journal/target-size.md from the seed of `scenario`: their rates differ by a factor of
-    /// two, and some nodes are far slower.
+    /// two, and some are far slower.
     pub fn draw_machines(scenario: &Scenario) -> Self {
         let mut random = create_random(scenario.seed, RandomStream::Machines);
         let mut draw_machine = |is_node: bool| {
             let bits_per_second = (MEAN_BITS_PER_SECOND * random.random_range(2.0..4.0) / 3.0) as u64;
             let (divisor, milliseconds) = match is_node {
+                false if random.random_ratio(1, SLOW_GATEWAY_INTERVAL) => (SLOW_RATE_DIVISOR, 40..=80),
                 false => (1, 0..=0),
                 true if random.random_ratio(1, SLOW_NODE_INTERVAL) => (SLOW_RATE_DIVISOR, 20..=50),
                 true => (1, 1..=8),

@@ -9,6 +9,24 @@ use farlink_sim::{Machine, Machines, Serialization, simulate_on_machines};
 
 use self::seeds::{run_seeds, simulate_text};
 
+/// One pair, which has 3 of the 16 sending relays and 2 of the 4 receiving ones.
+const ONE_PAIR: &str = r#"attachment = "shared"
+    compression = false
+    site = [
+        { name = "ocean", ranks = 64, relays = 16, ranks_per_node = 8, start_delay = "8s" },
+        { name = "atmosphere", ranks = 64, relays = 4, ranks_per_node = 8, start_delay = "8s" },
+    ]
+    link = { rate = "2 Gbps" }
+    workload = { exchanges = 1, bytes = "500 MB", return_bytes = 0, pairs = 1, control_messages = 0 }"#;
+
+/// Returns the time of the last exchange, divided by the link's floor.
+fn measure_floor_ratio(scenario: &Scenario, machines: &Machines) -> f64 {
+    let report = simulate_on_machines(scenario, machines, Serialization::CorruptedFrames).unwrap();
+    assert_eq!(report.check.find_first_violation(), None, "seed {}", scenario.seed);
+    let exchange = report.measurements.exchanges.last().unwrap();
+    exchange.duration.unwrap().div_duration_f64(exchange.floor)
+}
+
 /// The busiest pair has a fifth of the bytes, and its sender answers a grant after 80 ms.
 #[test]
 fn busy_rank_on_a_slow_node_finishes_with_the_others() {
@@ -24,11 +42,22 @@ fn busy_rank_on_a_slow_node_finishes_with_the_others() {
             delay: Duration::from_millis(if rank == busy_rank { 40 } else { 0 }),
         };
         let machines = Machines { nodes: (0..128).map(create_node).collect(), ..Machines::default() };
-        let report = simulate_on_machines(&scenario, &machines, Serialization::CorruptedFrames).unwrap();
-        assert_eq!(report.check.find_first_violation(), None, "seed {seed}");
-        let exchange = &report.measurements.exchanges[0];
-        let floor_ratio = exchange.duration.unwrap().div_duration_f64(exchange.floor);
+        let floor_ratio = measure_floor_ratio(&scenario, &machines);
         assert!(floor_ratio < 1.12, "seed {seed}: {floor_ratio}");
+    });
+}
+
+/// Each receiver has one gateway whose delay limits its connection to the node to a tenth of the link.
+#[test]
+fn pair_avoids_the_relay_at_which_its_frames_wait_for_the_receiver() {
+    let create_gateway = |relay| Machine {
+        bits_per_second: 100_000_000_000,
+        delay: Duration::from_millis(if [16, 18].contains(&relay) { 80 } else { 0 }),
+    };
+    let machines = Machines { gateways: (0..20).map(create_gateway).collect(), ..Machines::default() };
+    run_seeds(2, |seed| {
+        let floor_ratio = measure_floor_ratio(&Scenario { seed, ..Scenario::parse(ONE_PAIR).unwrap() }, &machines);
+        assert!(floor_ratio < 1.8, "seed {seed}: {floor_ratio}");
     });
 }
 
