@@ -61,6 +61,18 @@ fn pair_avoids_the_relay_at_which_its_frames_wait_for_the_receiver() {
     });
 }
 
+/// The sender answers a grant after 80 ms, so it uses half of any rate of its relays. Their equal parts are 3/16 of the link.
+#[test]
+fn relays_of_a_slow_sender_get_the_parts_of_idle_ones() {
+    let node = Machine { bits_per_second: 100_000_000_000, delay: Duration::from_millis(40) };
+    let machines = Machines { nodes: vec![node; 8], ..Machines::default() };
+    run_seeds(2, |seed| {
+        let floor_ratio = measure_floor_ratio(&Scenario { seed, ..Scenario::parse(ONE_PAIR).unwrap() }, &machines);
+        eprintln!("XX {seed} {floor_ratio}");
+        assert!(floor_ratio < 4.0, "seed {seed}: {floor_ratio}");
+    });
+}
+
 /// Simulates two sites with eight relays each.
 fn simulate_subsets(seed: u64, pair_count: u32, faults: &str) -> Report {
     let text = format!(
