@@ -47,3 +47,18 @@ Every byte was verified, and at most 1.1% of the packets were late. Times are th
 
 The case `faults` has no comparison. With the earlier relays, the later `bench` never saw the job join, probably because their protocol differs, and so failed for missing faults. The earlier
 `bench` applies faults in earlier exchanges than it should. After the changes, the exchange with a relay kill took 1.11–1.14, with a pause 1.11–1.14, with a gateway loss 1.11–1.19, with a drain 1.04–1.12, and with a cut of 1 s 1.68–1.69.
+
+## Priorities of control messages, QUIC's memory and the bounded detector
+
+`be13269d` (before) and `9f049e24` (after) each ran their own `farlink bench --case NAME --exchanges 3`, alternately, three times each, on an idle 32-core EPYC (Zen 3).
+At most 0.7% of the packets were late, and at most 2.7% of the processors withheld. Times are the slowest exchange of each run, divided by the link floor.
+The later commit also has the speed changes of [the final measurements](final-measurements.md), so the table shows only that the fixes together took none of that gain back.
+
+| Case | Time before | Time after | Control p99 before (ms) | After (ms) | Rank CPU before (s/GB) | After (s/GB) |
+| --- | --- | --- | --- | --- | --- | --- |
+| `coupled` | 1.07, 1.01, 1.01 | 1.02, 1.02, 1.01 | 53, 36, 35 | 38, 36, 37 | 2.5 | 2.3–2.4 |
+| `small-fields` | 1.35, 1.09, 1.11 | 1.06, 1.07, 1.08 | 1,302, 498, 435 | 229, 222, 227 | 3.1–3.7 | 2.9 |
+| `loss` | 1.20, 1.20, 1.20 | 1.18, 1.18, 1.18 | 48, 56, 52 | 47, 47, 47 | 2.6 | 2.5–2.6 |
+| `kilometer` | 4.78 ¹, 3.07, 2.76 | 2.59, 2.53, 2.52 | 2,102, 607, 608 | 175, 115, 157 | 1.3–1.6 | 1.1 |
+
+¹ That run failed the benchmark's check. Only its verdict was kept, and not the promise that it broke.
