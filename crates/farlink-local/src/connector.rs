@@ -1,6 +1,6 @@
 //! Dials and accepts the connections of the local path, until they are authenticated.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::io::{self, ErrorKind};
 use std::os::fd::AsRawFd;
 use std::time::{Duration, Instant};
@@ -16,6 +16,7 @@ use super::contact_log::ContactLog;
 use super::dial_pacer::DialPacer;
 use super::directory::Directory;
 use super::handshake::{Handshake, Progress};
+use super::shared_retries::{SharedDial, select_shared_retries};
 use super::socket::{configure_socket, has_received_reset, read_socket_status, to_canonical_address};
 
 /// The first of the connector's tokens, which is that of the listeners. Lower tokens belong to its caller.
@@ -30,7 +31,7 @@ const DIAL_BUDGET: usize = 512;
 /// With more dials than this, an unanswered one is repeated only at each `SLOW_RETRY_FACTOR`th retry. That still lets an
 /// attempt use a gap of 0.5 s between two cuts.
 const MAX_FAST_DIAL_COUNT: usize = 4;
-const SLOW_RETRY_FACTOR: u32 = 3;
+pub(crate) const SLOW_RETRY_FACTOR: u32 = 3;
 /// The number of retries of a dial that lacks its contact or is refused, for each question through the relays.
 const RETRIES_PER_RELAY_QUERY: u32 = 4;
 /// The duration of TCP refusals, without an answer of the rank through the relays, for each [`Outcome::Reset`].
@@ -129,6 +130,8 @@ pub(crate) struct Connector {
     relay_queries: Option<Vec<u32>>,
     retry_time: Option<Instant>,
     pacer: DialPacer,
+    /// The hosts with which a handshake has completed since the last retry, while there were dials.
+    reached_hosts: BTreeSet<[u8; 8]>,
     /// The time and the host of the last [`Outcome::Refused`] over TCP.
     last_exit: Option<(Instant, [u8; 8])>,
     /// Whether the exhaustion of descriptors has been printed.
@@ -164,6 +167,7 @@ impl Connector {
             relay_queries: None,
             retry_time: None,
             pacer: DialPacer::default(),
+            reached_hosts: BTreeSet::new(),
             last_exit: None,
             has_reported_limit: false,
             outcomes: Vec::new(),
@@ -226,12 +230,14 @@ impl Connector {
         if token == LISTENER_TOKEN { self.accept_connections() } else { self.advance_handshake(token) }
     }
 
-    /// Starts the attempts that are due, and returns the time at which the next ones are.
+    /// Starts the attempts that are due, and returns the time at which the next ones are. For `may_share_retries`, see
+    /// [`select_shared_retries`].
     pub(crate) fn handle_timeout(
         &mut self,
         now: Instant,
         contacts: &ContactLog,
         is_needed: impl Fn(u32) -> bool,
+        may_share_retries: impl Fn(u32) -> bool,
     ) -> Option<Instant> {
         if self.retry_time.take_if(|time| now >= *time).is_some() {
             self.accept_connections();
@@ -250,12 +256,27 @@ impl Connector {
                 self.dials.iter().filter(|(_, dial)| dial.is_queued && !self.pacer.permits_attempt(now));
             self.observations.extend(deferred_peers.map(|(peer, _)| Observation::Deferral(*peer)));
             let is_fast = self.dials.len() <= MAX_FAST_DIAL_COUNT;
+            let mut shared_dials = Vec::new();
             let due_peers = self.dials.iter_mut().filter_map(|(peer, dial)| {
                 dial.skipped_count += 1;
                 let is_unanswered = !dial.targets.is_empty() && dial.refusals.is_none();
+                if is_unanswered && may_share_retries(*peer) {
+                    let mut attempts = dial.targets.iter().flat_map(|target| &target.attempts);
+                    shared_dials.push(SharedDial {
+                        host_id: self.directory.find_contact(*peer).expect("a dialed rank has a contact").host_id,
+                        skipped_count: dial.skipped_count,
+                        peer: *peer,
+                        is_connected: attempts.any(|token| {
+                            self.handshakes.get(token).is_some_and(|handshake| !handshake.is_connecting())
+                        }),
+                    });
+                    return None;
+                }
                 (is_fast || !is_unanswered || dial.skipped_count >= SLOW_RETRY_FACTOR).then_some(*peer)
             });
-            Vec::from_iter(due_peers).into_iter().for_each(|peer| self.dial_rank(peer));
+            let mut due_peers = Vec::from_iter(due_peers);
+            due_peers.extend(select_shared_retries(shared_dials, &std::mem::take(&mut self.reached_hosts)));
+            due_peers.into_iter().for_each(|peer| self.dial_rank(peer));
         }
         while self.dial_budget > 0
             && self.pacer.permits_attempt(now)
@@ -414,6 +435,8 @@ impl Connector {
                     let contact = handshake.decode_dialer_contact().filter(|_| !handshake.is_dialer);
                     let address = handshake.socket.peer_addr().ok().and_then(|address| to_canonical_address(&address));
                     self.directory.record_connection(handshake.peer, contact, address.map(|address| address.ip()));
+                    let contact = self.directory.find_contact(handshake.peer).filter(|_| !self.dials.is_empty());
+                    self.reached_hosts.extend(contact.map(|contact| contact.host_id));
                     return self.outcomes.push(Outcome::Established(handshake));
                 }
                 Ok(Progress::Verified) if handshake.is_size_test => self.stop_size_test(handshake.peer),

@@ -25,6 +25,7 @@ mod ring;
 mod search;
 #[allow(unsafe_code)]
 mod segment;
+mod shared_retries;
 #[cfg(test)]
 mod simulation;
 mod socket;

@@ -79,8 +79,10 @@ pub(crate) struct Monitor {
     search: Search,
     /// The timeout of each rank that was dialed or whose sockets failed, until it answers a probe.
     outage_timeouts: BTreeMap<u32, Timeout>,
-    /// The rank of the last periodic probe, until it answers or the backup observers are told of it.
+    /// The rank of the last periodic probe, until it answers or has a silent range.
     probed_successor: Option<u32>,
+    /// Those with a range, until they answer or the backup observers are told of them.
+    unreported_suspects: BTreeSet<u32>,
     /// Other ranks' suspects, until their probes start, and the time by which each was named late.
     due_suspects: BTreeMap<u32, Duration>,
     /// The backup observers that have not answered. They are timed in `outage_timeouts`, until no probe is outstanding.
@@ -119,6 +121,7 @@ impl Monitor {
             failure_timeout,
             outage_timeouts: BTreeMap::new(),
             probed_successor: None,
+            unreported_suspects: BTreeSet::new(),
             due_suspects: BTreeMap::new(),
             silent_observers: BTreeSet::new(),
             quorum_check: None,
@@ -301,6 +304,7 @@ impl Monitor {
         self.search.probes.remove(&self.get_distance(rank));
         self.outage_timeouts.remove(&rank);
         self.silent_observers.remove(&rank);
+        self.unreported_suspects.remove(&rank);
         self.probed_successor.take_if(|successor| *successor == rank);
     }
 
@@ -312,6 +316,7 @@ impl Monitor {
 
     /// Returns what is due, or `None` before the deadline. Only ranks for which `is_live` holds are probed.
     pub(crate) fn handle_timeout(&mut self, now: Instant, is_live: impl Fn(u32) -> bool) -> Option<MonitorActions> {
+        self.search.overload.record_delay(now, now.saturating_duration_since(self.wake_time));
         if now > self.wake_time + STALL_THRESHOLD {
             self.exclude_stall(self.wake_time..now);
         }
@@ -354,8 +359,10 @@ impl Monitor {
         let round = self.search.run_round(now, |distance| is_live(add_distance(rank, distance, &site_ranks)));
         actions.checked_ranks.extend(round.started.iter().map(|distance| self.get_rank(*distance)));
         self.released_ranks.extend(round.replaced.iter().map(|distance| add_distance(rank, *distance, &site_ranks)));
-        if let Some(successor) = successor {
-            self.probed_successor = None;
+        self.unreported_suspects.extend(self.probed_successor.take_if(|_| successor.is_some()));
+        let needs_observers = |rank: &u32| self.search.needs_observers(self.get_distance(*rank), now);
+        if let Some(successor) = self.unreported_suspects.iter().copied().find(needs_observers) {
+            self.unreported_suspects.remove(&successor);
             actions.suspected_ranks.push(successor);
             actions.backup_observers = self.select_backup_observers(|rank| rank != successor && is_live(rank));
             self.search.take_tokens(actions.backup_observers.len(), now);
@@ -637,6 +644,81 @@ mod tests {
                 assert!(late_count <= max_count, "{late_count} probes at {latency} ms, {normal_count} at 10 ms");
             }
         }
+    }
+
+    const DEFAULT_TIMEOUT: Duration = Duration::from_mins(10);
+
+    #[test]
+    fn lasting_late_answers_add_at_most_a_tenth_to_the_probes_under_a_long_timeout() {
+        for latency in [300, 600, 1000, 3000, 7000].map(Duration::from_millis) {
+            let (times, _) = run_monitor(DEFAULT_TIMEOUT, Duration::from_mins(2), |time, _| time + latency);
+            let count = times.iter().filter(|time| **time >= Duration::from_mins(1)).count();
+            assert!(count <= 264, "{count} probes in a minute at {latency:?}, and 240 without a delay");
+        }
+    }
+
+    #[test]
+    fn backup_observer_adds_few_probes_to_those_of_the_predecessor() {
+        let start = Instant::now();
+        let mut monitor = Monitor::new(0, 0..1280, DEFAULT_TIMEOUT, start);
+        monitor.set_placement(|rank| rank / 128);
+        let mut probe_count = 0;
+        for step in 0..600 {
+            if step == 400 {
+                monitor.add_suspect(300, false);
+            }
+            let actions = monitor.handle_timeout(start + step * ROUND_INTERVAL, |_| true).unwrap_or_default();
+            for rank in actions.probed_ranks.into_iter().chain(actions.checked_ranks) {
+                if (300..384).contains(&rank) { probe_count += 1 } else { monitor.record_answer(rank) }
+            }
+        }
+        assert_eq!(probe_count, 4, "the suspect, the next rank, and one in each 9.4 s");
+    }
+
+    /// Returns when the backup observers learn of the loss of ranks 1 to 127, and when the last of those fails, both from
+    /// that loss on. Until then, answers take `latency`.
+    fn measure_loss_after_overload(latency: Duration) -> [Duration; 2] {
+        let start = Instant::now();
+        let mut monitor = Monitor::new(0, 0..1280, DEFAULT_TIMEOUT, start);
+        monitor.set_placement(|rank| rank / 128);
+        let (mut answers, mut report_time, mut failed_ranks) = (Vec::new(), None, Vec::new());
+        for elapsed in (0..7000).map(|step| step * ROUND_INTERVAL) {
+            let actions = monitor.handle_timeout(start + elapsed, |_| true).unwrap_or_default();
+            for rank in actions.probed_ranks.into_iter().chain(actions.checked_ranks) {
+                match elapsed < FAULT_TIME {
+                    true => answers.push((FAULT_TIME.min(elapsed + latency), rank)),
+                    false => answers.extend((rank >= 128).then_some((elapsed, rank))),
+                }
+            }
+            answers.extract_if(.., |(time, _)| elapsed >= *time).for_each(|(_, rank)| monitor.record_answer(rank));
+            if elapsed >= FAULT_TIME && actions.suspected_ranks == [1] {
+                report_time.get_or_insert(elapsed);
+            }
+            assert!(actions.failed_ranks.is_empty() || elapsed >= FAULT_TIME + DEFAULT_TIMEOUT);
+            failed_ranks.extend(actions.failed_ranks);
+            failed_ranks.sort_unstable();
+            failed_ranks.dedup();
+            if failed_ranks.iter().copied().eq(1..128) {
+                return [report_time.expect("the observers are told"), elapsed].map(|time| time - FAULT_TIME);
+            }
+        }
+        panic!("the failed ranks are {failed_ranks:?}");
+    }
+
+    #[test]
+    fn host_that_is_lost_after_an_overload_fails_within_three_seconds_of_a_long_timeout() {
+        for (latency, max_report_delay) in [(0, 500), (300, 3000), (5000, 10_000)] {
+            let [report_delay, failure_delay] = measure_loss_after_overload(Duration::from_millis(latency));
+            assert!(report_delay <= Duration::from_millis(max_report_delay), "{report_delay:?} at {latency} ms");
+            assert!(failure_delay < DEFAULT_TIMEOUT + Duration::from_secs(3), "{failure_delay:?} at {latency} ms");
+        }
+    }
+
+    /// Correct: they learn of it within 1 s, so that their timeouts end in time if the predecessor is lost too.
+    #[test]
+    fn known_issue_backup_observers_start_their_timeouts_late_after_an_overload() {
+        let [report_delay, _] = measure_loss_after_overload(Duration::from_secs(5));
+        assert!(report_delay > Duration::from_secs(9), "{report_delay:?}");
     }
 
     const OVERLOAD_TIMEOUT: Duration = Duration::from_secs(30);

@@ -101,8 +101,9 @@ impl ProgressThread {
             }
         }
         let protocol = &state.protocol;
-        let retry_time =
-            self.connector.handle_timeout(now, protocol.get_contacts(), |peer| protocol.is_connecting(peer));
+        let (is_needed, may_share_retries) =
+            (|peer| protocol.is_connecting(peer), |peer| protocol.may_share_retries(peer));
+        let retry_time = self.connector.handle_timeout(now, protocol.get_contacts(), is_needed, may_share_retries);
         state.release_probed_ranks();
         while let Some(outcome) = self.connector.outcomes.pop() {
             let (peer, result) = match outcome {

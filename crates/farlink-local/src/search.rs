@@ -6,12 +6,16 @@
 //!
 //! The probes first locate the end of a range, then visit each of its hosts, and then each of its ranks, in turn. At most
 //! `MAX_PROBE_COUNT` are outstanding, and a token bucket limits their rate, so late answers cannot multiply them.
+//! The ranks of a host and their backup observers can all search one host together. So after its first round, a search has
+//! one probe in each [`OverloadAllowance`], and that of a backup observer one in the longest allowance.
 //!
 //! Ranks are identified by their *distance*, which ascends from this rank's successor around the site.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
 use std::time::{Duration, Instant};
+
+use farlink_proto::OverloadAllowance;
 
 use super::dial_pacer::{LIMIT_DURATION, MAX_IDLE_ROUND_TRIP};
 use super::timeout::Timeout;
@@ -58,6 +62,8 @@ pub(crate) struct SilentRange {
     pass_count: u32,
     /// Whether the passes have begun anew at `expiry`, to find the ranks that have returned since their visit.
     has_final_passes: bool,
+    /// Whether it has begun at another rank than the successor, so that another rank searches it too.
+    is_backup: bool,
 }
 
 impl SilentRange {
@@ -97,6 +103,7 @@ pub(crate) struct Search {
     congestion_end_time: Instant,
     /// Whether the last answer took `MIN_SEARCH_DELAY` or longer.
     pub has_late_answer: bool,
+    pub overload: OverloadAllowance<Instant>,
 }
 
 impl Search {
@@ -114,6 +121,7 @@ impl Search {
             token_time: now,
             congestion_end_time: now,
             has_late_answer: true,
+            overload: OverloadAllowance::new(failure_timeout),
         }
     }
 
@@ -141,6 +149,14 @@ impl Search {
             + if self.has_late_answer && now < self.congestion_end_time { CONGESTED_SEARCH_DELAY } else { delay }
     }
 
+    /// Returns whether the backup observers must be told of the probe at `distance`. On an overloaded host, every rank
+    /// would do so for an answer that is as late as its earlier ones.
+    pub(crate) fn needs_observers(&self, distance: u32, now: Instant) -> bool {
+        let allowance = self.overload.get_duration(now);
+        let is_late = |probe: &Probe| allowance <= MAX_SEARCH_DELAY || now >= probe.start_time + allowance;
+        self.probes.get(&distance).is_some_and(is_late)
+    }
+
     /// Records the kernel's estimate for a socket whose last TCP acknowledgment arrived at `time`.
     pub(crate) fn record_round_trip(&mut self, round_trip: Duration, time: Instant) {
         if round_trip > MAX_IDLE_ROUND_TRIP {
@@ -158,6 +174,7 @@ impl Search {
     pub(crate) fn record_answer(&mut self, distance: u32, round_time: Instant) {
         if let Some(probe) = self.probes.remove(&distance) {
             self.has_late_answer = round_time >= probe.send_time + MIN_SEARCH_DELAY;
+            self.overload.record_delay(round_time, round_time.saturating_duration_since(probe.send_time));
         }
         self.record_activity(distance, round_time);
     }
@@ -215,6 +232,7 @@ impl Search {
                 cursor: start,
                 pass_count: 0,
                 has_final_passes: false,
+                is_backup: successor != Some(start),
             });
         }
     }
@@ -262,10 +280,13 @@ impl Search {
 
     fn count_permitted_probes(&self, range: &SilentRange, now: Instant, started_count: usize) -> usize {
         let (is_visited, token_count) = (range.pass_count >= FULL_PASS_COUNT, self.count_tokens(now));
+        let pause = if range.is_backup { self.overload.get_max_duration() } else { self.overload.get_duration(now) };
         if now == range.start_time {
             FIRST_ROUND_PROBE_COUNT
         } else if now >= range.expiry || (!is_visited && now + self.failure_timeout / 2 >= range.expiry) {
             URGENT_ROUND_PROBE_COUNT.saturating_sub(started_count)
+        } else if pause > TOKEN_INTERVAL {
+            usize::from(now >= self.token_time.max(range.start_time) + pause).min(token_count)
         } else if is_visited {
             usize::from(token_count == MAX_TOKEN_COUNT)
         } else if self.probes.range(range.distances.clone()).any(|(_, probe)| self.is_overdue(probe, now)) {

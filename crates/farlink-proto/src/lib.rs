@@ -12,6 +12,7 @@ mod forwarder;
 mod liveness;
 mod load;
 mod matcher;
+mod overload;
 mod rank;
 mod rank_set;
 mod rank_times;
@@ -35,6 +36,7 @@ pub use defect::{Defect, set_defect};
 pub use engine::{Action, CloseReason, ConnectionId, Engine, Lane, Network};
 pub use forwarder::{Demultiplexer, ForwarderEngine};
 pub use matcher::{Envelope, Matcher, Pattern};
+pub use overload::OverloadAllowance;
 pub use rank::api::*;
 pub use rank::membership::stall_watchdog::compute_stall_timeout;
 pub use rank::{

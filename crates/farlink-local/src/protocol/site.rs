@@ -20,6 +20,8 @@ use crate::record::{Control, Notice};
 const SUMMARY_INTERVAL: Duration = Duration::from_millis(5);
 /// The time for which a peer counts as awaited after a probe, or after the last round that found a receive for it.
 const WAIT_DURATION: Duration = Duration::from_secs(2);
+/// From this timeout on, the dials of probes to one host share their retries.
+const MIN_SHARED_RETRY_TIMEOUT: Duration = Duration::from_secs(32);
 /// The padding of a payload probe exceeds a jumbo packet. Each of its records fits the buffer of `write_control`.
 const PADDING_RECORD_COUNT: usize = 24;
 const PADDING_RECORD_LENGTH: usize = 400;
@@ -412,14 +414,22 @@ impl Protocol {
 
     /// Returns whether this rank must keep a socket to `rank`, and must notice an outage. Otherwise that is up to `rank`.
     pub(crate) fn needs_socket(&self, rank: u32) -> bool {
-        let is_used = |peer: &Peer| peer.is_watched || peer.has_messages();
-        let find_successor = || self.monitor.iter_successors().find(|rank| !self.membership.has_failed(*rank));
         !self.membership.has_failed(rank)
             && !self.membership.is_site_finished()
-            && (self.peers.get(&rank).is_some_and(|peer| is_used(peer))
+            && (self.is_in_use(rank)
                 || self.monitor.is_probing(rank)
-                || self.host_monitor.as_ref().is_some_and(|monitor| monitor.is_probing(rank))
-                || find_successor() == Some(rank))
+                || self.host_monitor.as_ref().is_some_and(|monitor| monitor.is_probing(rank)))
+    }
+
+    /// Returns whether `rank` has messages or a subscription, or is the successor.
+    fn is_in_use(&self, rank: u32) -> bool {
+        self.peers.get(&rank).is_some_and(|peer| peer.is_watched || peer.has_messages())
+            || self.monitor.iter_successors().find(|rank| !self.membership.has_failed(*rank)) == Some(rank)
+    }
+
+    /// Returns whether only a probe needs the dial of `rank`, and the timeout is long.
+    pub(crate) fn may_share_retries(&self, rank: u32) -> bool {
+        self.get_failure_timeout() >= MIN_SHARED_RETRY_TIMEOUT && !self.is_in_use(rank)
     }
 
     /// Returns whether an operation or a timeout waits for `rank`, so that this rank must notice a cut without sending.

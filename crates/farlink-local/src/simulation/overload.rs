@@ -56,3 +56,30 @@ fn site_recovers_from_late_answers_of_all_ranks() {
         (0..RANK_COUNT).flat_map(|rank| starts().map(move |start| create_pause(rank, start))).collect(),
     );
 }
+
+/// The ranks of one host each run for a tenth of every second, for a minute. Their probes and answers are all late.
+#[test]
+fn slow_host_gets_no_further_sockets_under_a_long_timeout() {
+    let (slow_times, end_time) = (FAULT_TIMES.start..FAULT_TIMES.start + 60_000, FAULT_TIMES.start + 70_000);
+    for get_host in [|rank: usize| rank / HOST_SIZE, |rank: usize| rank % HOST_COUNT] {
+        let create_pause = |rank: usize, start: u64| {
+            let start = start + 397 * rank as u64 % 1000;
+            (Effect::Pause { rank, stops_clock: false }, start..start + 900)
+        };
+        let slow_ranks = (0..RANK_COUNT).filter(|rank| get_host(*rank) == 3);
+        let list_pauses = |rank| slow_times.clone().step_by(1000).map(move |start| create_pause(rank, start));
+        let scenario = Scenario {
+            failure_timeout: 600_000,
+            hosts: (0..RANK_COUNT).map(get_host).collect(),
+            faults: slow_ranks.flat_map(list_pauses).collect(),
+            messages: vec![Message { destination: RANK_COUNT / 2, ..create_message(0, 8, end_time, end_time) }],
+            finalize_times: vec![end_time; RANK_COUNT],
+            ..Scenario::default()
+        };
+        let (programs, load) = Site::new(&scenario, scenario.failure_timeout).run_with_limited_processors();
+        let (earlier_count, later_counts) = (load.socket_counts[25], &load.socket_counts[50..90]);
+        let max_count = earlier_count + 6 * HOST_SIZE;
+        assert!(later_counts.iter().all(|count| *count <= max_count), "socket counts {:?}", load.socket_counts);
+        assert_eq!(check_results(&scenario, &programs), Ok(()));
+    }
+}

@@ -110,6 +110,31 @@ fn isolated_ranks_dial_a_bounded_number_of_peers() {
     });
 }
 
+/// Rank 0 probes the other host's ranks, and eight of those observe rank 0. Each of these dials alone would make 3 to 10
+/// attempts a second. Only the seven that the ring and the tree need still make 10.
+#[test]
+fn probes_of_a_silent_host_share_their_attempts_and_end_after_the_cut() {
+    const RANK_COUNT: u32 = 40;
+    run_in_namespace(|| {
+        let mut site = Site::bind_ranks(&Vec::from_iter((0..RANK_COUNT).map(|rank| rank.min(1))));
+        site.set_failure_timeout(Duration::from_secs(32));
+        let endpoints = site.start_ranks();
+        (0..RANK_COUNT).for_each(|rank| assert_delivery(&endpoints, rank, (rank + 1) % RANK_COUNT));
+        set_input_rule("drop");
+        thread::sleep(Duration::from_secs(6));
+        let (start, start_count) = (Instant::now(), read_tcp_counter("ActiveOpens"));
+        thread::sleep(Duration::from_secs(3));
+        let attempt_rate = (read_tcp_counter("ActiveOpens") - start_count) as f64 / start.elapsed().as_secs_f64();
+        set_input_rule("");
+        assert!(attempt_rate > 0.0 && attempt_rate < 130.0, "{attempt_rate} attempts a second");
+        let is_dialing = |endpoint: &LocalEndpoint| {
+            (0..RANK_COUNT).any(|peer| endpoint.core.lock_state().protocol.is_connecting(peer))
+        };
+        wait_until(|| !endpoints.iter().any(is_dialing));
+        (0..RANK_COUNT).for_each(|rank| assert_delivery(&endpoints, rank, (rank + 1) % RANK_COUNT));
+    });
+}
+
 /// Runs `body` on six connected hosts while this process has no free descriptor.
 fn run_without_descriptors<R>(body: impl FnOnce(&[LocalEndpoint]) -> R) -> (Vec<LocalEndpoint>, R) {
     let endpoints = start_separate_hosts(6, FAILURE_TIMEOUT);

@@ -148,6 +148,7 @@ impl Engine for RankEngine {
 
     fn handle_timeout(&mut self, now: Time) {
         let Some(deadline) = self.poll_timeout() else { return };
+        self.connections.record_timer_delay(now, now - deadline);
         if now - deadline > STALL_THRESHOLD {
             self.liveness.iter_mut().for_each(|liveness| liveness.record_own_stall(now, now - deadline));
             self.connections.handle_own_stall(now);

@@ -23,6 +23,7 @@ use super::timers::{Timer, Timers};
 use crate::connection::{ConnectionTable, extend_quarantine};
 use crate::defect::Defect;
 use crate::forwarder::{ChannelMessage, decode_channel_message};
+use crate::overload::OverloadAllowance;
 use crate::rank_times::RankAges;
 use crate::run_clock::RunClock;
 use crate::time::Timestamp;
@@ -99,6 +100,7 @@ pub(crate) struct RelayConnections {
     reachable: RankSet,
     /// Until this time after a stall of this rank, silent connections are replaced sooner.
     recovery_end: Time,
+    overload: OverloadAllowance<Time>,
     /// When any relay last sent a status, or this rank resumed from a stall.
     status_time: Time,
     /// When this rank last connected to a relay process that was new to it.
@@ -131,6 +133,7 @@ impl RelayConnections {
             sessions: job.sites[*site].relays.clone().enumerate().map(create_session).collect(),
             reachable: RankSet::default(),
             recovery_end: Time(0),
+            overload: OverloadAllowance::new(job.failure_timeout),
             status_time: Time(0),
             new_relay_time: Time(0),
             losses: Vec::new(),
@@ -260,6 +263,18 @@ impl RelayConnections {
         self.recovery_end = if self.run_id.is_some() { now + RECOVERY_PERIOD } else { now };
         self.status_time = now;
         self.sessions.iter_mut().for_each(|session| session.get_dialer(Lane::Control).silence.forget_requests());
+    }
+
+    /// Records that a timer of this rank has run `delay` late.
+    pub fn record_timer_delay(&mut self, now: Time, delay: Duration) {
+        self.overload.record_delay(now, delay);
+    }
+
+    /// Returns the least time that this rank waits for an answer before it dials. Near a declared failure, that is zero.
+    fn get_overload_allowance(&self, now: Time) -> Duration {
+        let half_timeout = self.identity.job.failure_timeout / 2;
+        let has_recent_status = self.sessions.iter().any(|session| now - session.status_time < half_timeout);
+        if has_recent_status { self.overload.get_duration(now) } else { Duration::ZERO }
     }
 
     /// Returns whether this rank has just resumed from a stall.
@@ -435,6 +450,8 @@ impl RelayConnections {
         if let Some((clock, run_time)) = self.run_clock.as_mut().zip(status.run_time.filter(|_| is_current)) {
             clock.observe_run_time(now, run_time);
         }
+        let request_time = self.sessions[index].get_dialer(Lane::Control).silence.get_start_time();
+        request_time.into_iter().for_each(|time| self.overload.record_delay(now, now - time));
         let session = &mut self.sessions[index];
         let bulk = session.get_connection(Lane::Bulk);
         let is_bulk_stalled =
@@ -524,8 +541,9 @@ impl RelayConnections {
 
     /// Replaces silent connections and dials missing ones. Call it after the heartbeats that are due.
     pub fn run_timer(&mut self, now: Time, timers: &mut Timers) {
-        let is_recovering = self.is_recovering(now);
+        let (is_recovering, overload_allowance) = (self.is_recovering(now), self.get_overload_allowance(now));
         for index in 0..self.sessions.len() {
+            self.sessions[index].overload_allowance = overload_allowance;
             if let Some(silent) = self.sessions[index].check_silence(now, &mut self.table, is_recovering) {
                 self.close_connection(now, silent, ConnectError::Timeout, timers);
             }

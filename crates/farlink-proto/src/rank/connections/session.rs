@@ -7,6 +7,7 @@ use super::forwarding::Forwarding;
 use super::grants::Grants;
 use super::subset::Selection;
 use crate::connection::{ConnectionTable, Dialer, SilenceTimeouts};
+use crate::overload::DELAY_FACTOR;
 use crate::time::{PeerClock, Timestamp};
 use crate::wire::INITIAL_BYTE_COUNT;
 use crate::wire::hop::{ByteCounts, RANK_HEARTBEAT_INTERVAL, Status};
@@ -80,6 +81,8 @@ pub(super) struct RelaySession {
     dial_interval: Duration,
     /// Multiplies that interval for a control connection that bypasses the forwarder, or has none.
     dial_backoff: u32,
+    /// The least value of each timeout that leads to a dial.
+    pub overload_allowance: Duration,
     /// The arrival of the last status. It outlives the connections.
     pub status_time: Time,
     /// The relay process whose clock `clock` estimates. Both outlive the connections.
@@ -113,6 +116,7 @@ impl RelaySession {
             dialers: [Lane::Control, Lane::Bulk].map(|lane| Dialer::new(relay, Network::Lan, lane)),
             dial_interval: DIAL_INTERVAL.mul_f64(0.8 + (seed % 400) as f64 / 1000.0),
             dial_backoff: 1,
+            overload_allowance: Duration::ZERO,
             status_time: Time(0),
             incarnation: None,
             clock: PeerClock::default(),
@@ -153,7 +157,10 @@ impl RelaySession {
 
     pub fn get_replacement_timeout(&self) -> Duration {
         let forwarding = self.forwarding.as_ref().filter(|_| self.dialers[Lane::Control as usize].uses_forwarder);
-        forwarding.and_then(Forwarding::get_replacement_timeout).unwrap_or(REPLACEMENT_TIMEOUT)
+        forwarding
+            .and_then(Forwarding::get_replacement_timeout)
+            .unwrap_or(REPLACEMENT_TIMEOUT)
+            .max(self.overload_allowance)
     }
 
     /// Returns whether traffic prefers this relay. A drained one gets only copies, so its exit or silence loses nothing.
@@ -216,11 +223,12 @@ impl RelaySession {
     }
 
     fn get_silence_timeouts(&self, is_recovering: bool) -> SilenceTimeouts {
-        let (standby, replacement) = if is_recovering {
-            (SUSPICION_TIMEOUT, RESUMED_ANSWER_TIMEOUT)
+        let timeouts = if is_recovering {
+            [SUSPICION_TIMEOUT, RESUMED_ANSWER_TIMEOUT]
         } else {
-            (STANDBY_TIMEOUT, self.get_replacement_timeout())
+            [STANDBY_TIMEOUT, self.get_replacement_timeout()]
         };
+        let [standby, replacement] = timeouts.map(|timeout| timeout.max(self.overload_allowance));
         let is_direct = !self.dialers[Lane::Control as usize].uses_forwarder;
         SilenceTimeouts { standby: is_direct.then_some(standby), replacement: Some(replacement) }
     }
@@ -304,10 +312,12 @@ impl RelaySession {
         is_recovering: bool,
     ) -> Option<Time> {
         self.selection.as_ref()?;
-        let (relay_index, interval) = (self.relay_index, self.dial_interval);
+        let (relay_index, interval) =
+            (self.relay_index, self.dial_interval.max(self.overload_allowance / DELAY_FACTOR));
         let timeouts = self.get_silence_timeouts(is_recovering);
         let [control, bulk] = &mut self.dialers;
-        let control_interval = if control.uses_forwarder { interval } else { interval * self.dial_backoff };
+        let control_interval =
+            if control.uses_forwarder { interval } else { interval.max(self.dial_interval * self.dial_backoff) };
         let control_time =
             control.run_timers(now, table, ConnectionRole { relay_index, lane: Lane::Control }, control_interval);
         let bulk_time = control
@@ -387,7 +397,7 @@ impl RelaySession {
         self.bulk.is_output_stalled = is_output_stalled;
         self.bulk.stalled_since = is_stalled.then(|| self.bulk.stalled_since.unwrap_or(now));
         let timeout = if is_recovering { RESUMED_STALL_TIMEOUT } else { self.get_replacement_timeout() };
-        self.bulk.stalled_since.is_some_and(|since| now - since > timeout)
+        self.bulk.stalled_since.is_some_and(|since| now - since > timeout.max(self.overload_allowance))
     }
 }
 

@@ -10,7 +10,7 @@ use crate::rank::identity::Identity;
 use crate::rank::membership::failure_detector::MAX_HEALTHY_AGE;
 use crate::rank::timers::{Timer, Timers};
 use crate::summary::MAX_SUBSETS_PER_RELAY;
-use crate::{Lane, Time};
+use crate::{ConnectError, Lane, Time};
 
 /// The time that a relay has to answer before a further one is tried, and a forwarder before it is bypassed.
 const ANSWER_TIMEOUT: Duration = Duration::from_millis(400);
@@ -27,6 +27,12 @@ const EAGER_RELAY_COUNT: u32 = 2;
 /// The interval of those attempts is this for each relay in use, up to a part of `failure_timeout`.
 const BACKOFF_PER_RELAY: Duration = Duration::from_millis(500);
 const BACKOFF_DIVISOR: u32 = 16;
+
+/// A rank without any status adds this many relays, and doubles its relays after each part in this many of `failure_timeout`.
+const FIRST_OUTAGE_RELAY_COUNT: u32 = 2;
+const DOUBLING_DIVISOR: u32 = 150;
+/// If that part is shorter than this, the rank adds all relays at once.
+const MIN_DOUBLING_INTERVAL: Duration = Duration::from_secs(1);
 
 /// When a relay was added to the subset, and when it was last needed.
 #[derive(Clone, Copy, Default)]
@@ -71,7 +77,7 @@ impl RelayConnections {
     /// During join all ranks start at once, and no declared failure is near. After a stall one may be.
     pub(super) fn get_answer_timeout(&self, now: Time) -> Duration {
         let is_urgent = self.run_id.is_some() && (is_recovery_urgent(&self.identity.job) || self.is_recovering(now));
-        if is_urgent { ANSWER_TIMEOUT } else { LONG_ANSWER_TIMEOUT }
+        self.get_overload_allowance(now).max(if is_urgent { ANSWER_TIMEOUT } else { LONG_ANSWER_TIMEOUT })
     }
 
     /// Uses relays in the order that starts at this rank's own, until enough of them work. `failure_count` is the
@@ -85,29 +91,33 @@ impl RelayConnections {
         let subset_length = self.identity.job.count_relays_per_rank(self.identity.site) as u32;
         let mut missing_count = subset_length.saturating_add(needs.stalled_period_count).saturating_add(added_count);
         // Each relay that is tried in turn would lengthen this rank's outage, which may go on with the loss of the last one.
-        let load_allowance = 4 * compute_load_allowance(&self.identity.job, self.identity.site);
-        match self.run_id.map(|_| self.status_time + MAX_HEALTHY_AGE + load_allowance) {
-            Some(outage_time) if outage_time <= now => missing_count = u32::MAX,
-            outage_time => timers.schedule_timer(Timer::Connections, outage_time),
-        }
+        let outage_relay_count = self.count_outage_relays(now, timers);
+        missing_count = outage_relay_count.unwrap_or(missing_count);
 
+        let overload_allowance = self.get_overload_allowance(now);
         let timeout = if is_urgent { self.get_answer_timeout(now) } else { LONG_ANSWER_TIMEOUT };
         let ranks = &self.identity.get_own_site().ranks;
         for index in iter_relay_order((self.identity.rank - ranks.start) as usize, ranks.len(), self.sessions.len()) {
             let session = &mut self.sessions[index];
-            if missing_count > 0 {
+            let precedes_outage = outage_relay_count.is_some()
+                && session.selection.is_some_and(|selection| selection.start_time <= self.status_time);
+            if missing_count > 0 || precedes_outage {
                 timers.schedule_timer(Timer::Connections, session.selection.is_none().then_some(now));
                 let start_time = session.selection.map_or(now, |selection| selection.start_time);
                 session.selection = Some(Selection { start_time, need_time: now });
-                let is_working = match &session.status {
+                // A relay that refuses costs little, and shows that this host is not the cause.
+                let is_unanswered = session.get_error().is_none_or(|error| *error == ConnectError::Timeout);
+                let is_counted = match &session.status {
+                    _ if outage_relay_count.is_some() => !precedes_outage && is_unanswered,
                     Some(status) => {
                         !(status.is_impaired
                             || (is_urgent && session.is_suspected(now))
                             || now < session.quarantine_end)
                     }
+                    None if now < start_time.max(session.status_time) + overload_allowance && is_unanswered => true,
                     None => session.get_error().is_none() && now < start_time + timeout,
                 };
-                missing_count -= u32::from(is_working);
+                missing_count -= u32::from(is_counted);
                 let suspicion_time = session
                     .get_dialer(Lane::Control)
                     .silence
@@ -130,6 +140,26 @@ impl RelayConnections {
             }
         }
         self.update_dial_backoffs(now);
+    }
+
+    /// Returns the number of silent relays that this rank may have added since its last status, if that is overdue.
+    /// Each costs its host as much as one of the subset, and the host's own overload may be the cause.
+    fn count_outage_relays(&self, now: Time, timers: &mut Timers) -> Option<u32> {
+        let (Identity { job, site, .. }, overload_allowance) = (&self.identity, self.get_overload_allowance(now));
+        let max_age = (MAX_HEALTHY_AGE + 4 * compute_load_allowance(job, *site)).max(overload_allowance);
+        let outage_time = self.run_id.map(|_| self.status_time + max_age)?;
+        if now < outage_time {
+            timers.schedule_timer(Timer::Connections, outage_time);
+            return None;
+        }
+        let interval = job.failure_timeout / DOUBLING_DIVISOR;
+        if interval < MIN_DOUBLING_INTERVAL {
+            return Some(u32::MAX);
+        }
+        let interval = interval.max(overload_allowance);
+        let doubling_count = (now - outage_time).div_duration_f64(interval) as u32;
+        timers.schedule_timer(Timer::Connections, outage_time + interval * (doubling_count + 1));
+        Some((2u32.saturating_pow(doubling_count.saturating_add(1)) - 1).saturating_mul(FIRST_OUTAGE_RELAY_COUNT))
     }
 
     /// Bounds the rate of connection attempts, which would otherwise keep an overloaded node's ranks without an answer.
@@ -164,15 +194,21 @@ mod tests {
     use crate::Action;
     use crate::rank::api::RankOptions;
 
-    /// Returns the second and the relay of each attempt of a rank that gets no answer for a `failure_timeout` of 120 s.
-    fn collect_unanswered_attempts() -> Vec<(u64, usize)> {
-        let mut job = Job { failure_timeout: Duration::from_mins(2), ..Job::new("test", "unused") };
+    /// Returns the connections of a rank of a running job, whose site has 16 relays.
+    fn create_connections(failure_timeout: Duration) -> RelayConnections {
+        let mut job = Job { failure_timeout, ..Job::new("test", "unused") };
         job.add_site("ocean", 15_360);
         for index in 0..16 {
             job.add_relay(format!("ocean-{index}"), "192.0.2.1:1".parse().unwrap(), "192.0.2.1:2".parse().unwrap());
         }
         let mut connections = RelayConnections::new(Identity::new(Arc::new(job), 200), &RankOptions::for_test(200));
         connections.begin_run(1);
+        connections
+    }
+
+    /// Returns the second and the relay of each attempt of a rank that gets no answer for a `failure_timeout` of 120 s.
+    fn collect_unanswered_attempts() -> Vec<(u64, usize)> {
+        let mut connections = create_connections(Duration::from_mins(2));
         let (mut timers, mut attempts) = (Timers::default(), Vec::new());
         for elapsed in (0..12_000).map(|step| step * Duration::from_millis(10)) {
             let needs = JoinNeeds { stalled_period_count: 0, failure_count: 0, added_relay_count: 0 };
@@ -209,6 +245,40 @@ mod tests {
         };
         let intervals = Vec::from_iter((0..16).map(find_longest_interval));
         assert_eq!(intervals.iter().filter(|seconds| **seconds > 5).count(), 14, "intervals in seconds: {intervals:?}");
+    }
+
+    /// Returns the numbers of relays in use and of bypasses in each of 24 s without an answer, under the default
+    /// `failure_timeout`. Each timer is `timer_delay` late, and has been so before.
+    fn count_reactions(timer_delay: Duration) -> Vec<(usize, u64)> {
+        let (mut connections, mut timers) = (create_connections(Duration::from_mins(10)), Timers::default());
+        let (step, start) = (Duration::from_millis(100), Time(0) + Duration::from_mins(1));
+        connections.status_time = start;
+        let run_step = |now: Time| {
+            connections.record_timer_delay(now, timer_delay);
+            if now >= start {
+                let needs = JoinNeeds { stalled_period_count: 0, failure_count: 0, added_relay_count: 0 };
+                connections.select_relays(now, None, needs, &mut timers);
+                connections.run_timer(now, &mut timers);
+            }
+            let selected_count = connections.sessions.iter().filter(|session| session.selection.is_some()).count();
+            (selected_count, connections.get_bypass_count())
+        };
+        let counts = Vec::from_iter((0..840).map(|index| Time(0) + index * step).map(run_step));
+        counts.into_iter().skip(600).step_by(10).collect()
+    }
+
+    #[test]
+    fn rank_without_any_status_doubles_its_relays_under_a_long_timeout() {
+        let counts = count_reactions(Duration::ZERO);
+        assert_eq!([1, 2, 5, 6, 9, 10].map(|second| counts[second].0), [3, 5, 5, 9, 9, 16]);
+        assert_eq!(counts[2].1, 3, "a rank that is not late bypasses its forwarder after 1.4 s");
+    }
+
+    #[test]
+    fn rank_with_late_timers_waits_before_it_adds_relays_or_bypasses_its_forwarder() {
+        let counts = count_reactions(Duration::from_secs(1));
+        assert_eq!([7, 9, 15, 23].map(|second| counts[second].0), [3, 5, 5, 9]);
+        assert_eq!([7, 9].map(|second| counts[second].1), [0, 3]);
     }
 
     #[test]

@@ -13,6 +13,7 @@ pub(crate) use self::grants::{GrantPlan, Grants};
 use self::submissions::Submissions;
 use self::table::RankTable;
 use crate::load::{compute_batch_delay, compute_load_allowance};
+use crate::overload::OverloadAllowance;
 use crate::relay::RelayEngine;
 use crate::relay::context::{Context, Role};
 use crate::relay::delivery::FrameSources;
@@ -62,6 +63,8 @@ pub(crate) struct Attachment {
     /// A lower bound of the time at which the rank sent its last heartbeat.
     heartbeat_time: Option<Time>,
     input_time: Time,
+    /// Follows the gaps between its heartbeats. New connections would add to the load of its host.
+    overload: OverloadAllowance<Time>,
     /// Whether its connections were closed because it was silent.
     is_silent: bool,
     /// Whether it was heard when its control connection last closed.
@@ -74,7 +77,7 @@ pub(crate) struct Attachment {
 }
 
 impl Attachment {
-    fn new(now: Time, identity: RankIdentity) -> Self {
+    fn new(now: Time, identity: RankIdentity, failure_timeout: Duration) -> Self {
         Self {
             identity,
             start_time: now,
@@ -87,12 +90,18 @@ impl Attachment {
             clock: PeerClock::default(),
             heartbeat_time: None,
             input_time: now,
+            overload: OverloadAllowance::new(failure_timeout),
             is_silent: false,
             was_heard_at_close: false,
             has_unjoined_exit: false,
             subscription: Subscription::default(),
             small_segment_peers: RankSet::default(),
         }
+    }
+
+    fn record_input(&mut self, now: Time) {
+        self.overload.record_delay(now, (now - self.input_time).saturating_sub(RANK_HEARTBEAT_INTERVAL));
+        self.input_time = now;
     }
 
     /// Returns whether the process has joined a run, and has then become silent without closing its connections.
@@ -206,11 +215,12 @@ impl Attachments {
             }
             _ => {
                 self.close_connections(context, rank);
-                self.table.insert(rank, Attachment::new(now, identity));
+                self.table.insert(rank, Attachment::new(now, identity, context.job.failure_timeout));
             }
         }
         let attachment = self.table.get_mut(&rank).expect("the attachment exists or was just created");
-        (attachment.input_time, attachment.connections[lane as usize]) = (now, Some(connection));
+        attachment.record_input(now);
+        attachment.connections[lane as usize] = Some(connection);
         (attachment.identity, attachment.is_silent) = (identity, false);
         match lane {
             Lane::Control => (attachment.subscription.known_failure_count, attachment.close_time) = (0, None),
@@ -274,7 +284,8 @@ impl Attachments {
                 let previous = (attachment.run_id, attachment.is_heard(now));
                 context.clock.observe_timestamp(&mut attachment.clock, &timestamp);
                 attachment.heartbeat_time = attachment.heartbeat_time.max(timestamp.get_send_time(now));
-                (attachment.run_id, attachment.input_time) = (run_id, now);
+                attachment.run_id = run_id;
+                attachment.record_input(now);
                 for AcknowledgmentAge { site, lane, age } in acknowledgment_ages {
                     let times = context
                         .delivery
@@ -348,9 +359,12 @@ impl Attachments {
         // Before the join, a rank's next process may be waiting for its number.
         let allowance = 8 * compute_load_allowance(&context.job, context.site);
         let is_silent = |attachment: &Attachment| {
+            let silence = now - attachment.input_time;
+            let is_long =
+                || silence > DETACHMENT_TIMEOUT + allowance && silence > attachment.overload.get_duration(now);
             attachment.connections != [None; 2]
-                && now - attachment.input_time
-                    > DETACHMENT_TIMEOUT + attachment.run_id.map_or(Duration::ZERO, |_| allowance)
+                && silence > DETACHMENT_TIMEOUT
+                && (attachment.run_id.is_none() || is_long())
         };
         let silent: Vec<_> =
             self.table.iter().filter(|(_, attachment)| is_silent(attachment)).map(|(rank, _)| rank).collect();
