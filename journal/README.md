@@ -167,6 +167,7 @@ Decisions:
 
 - [The local path](local-path.md)
 - [A failure detector with bounded work](bounded-failure-detector.md)
+- [One slow host stalled a large job for good](bug-collapse-of-a-slow-host.md)
 - [A dial without a free descriptor excluded a healthy peer](bug-dial-without-a-descriptor.md)
 - [The root of a gather kept 1 MiB for each peer](bug-buffers-of-idle-streams.md)
 - [Ranks that had returned were excluded with lost ones](bug-returned-ranks-in-a-silent-range.md)
