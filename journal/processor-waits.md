@@ -51,6 +51,26 @@ A gateway with cores of its own gains nothing from the LAN threads until one thr
 
 **The sampler's first version was wrong.** It only slept longer. The relays calculate the sampling error from the interval, and would have named ranks as late by chance, so the ranks now report it.
 
+## At full size
+
+The three changes together, alternately with the commit before them, on a 32-core virtual machine that ran nothing else: `--case NAME --exchanges 2 --seed 3`. Its host still withheld time.
+
+| Three runs each | Before | After |
+| --- | --- | --- |
+| `480-ranks`: control p99, ms | 76, 50, 49 | 46, 44, 43 |
+| … the median | 26.1, 26.9, 26.1 | 28.0, 28.3, 26.5 |
+| … the second exchange ÷ floor | 1.016, 1.016, 1.015 | 1.021, 1.083, 1.021 |
+| … the relays' s/GB | 1.14 | 1.37 to 1.40 |
+| `small-fields`: control p99, ms | 766, 490, 325 | 181, 213, 192 |
+| … the median | 126, 134, 37 | 29, 31, 32 |
+| … both exchanges ÷ floor; the second | 1.30, 1.33, 1.12; 1.13, 1.39, 1.09 | 1.20, 1.17, 1.21; 1.17, 1.15, 1.14 |
+| … the relays' s/GB | 1.30 to 1.37 | 1.60 to 1.63 |
+| `message-rate`: seconds | 0.97, 1.03, 0.84 | 0.87, 0.97, 0.79 |
+| The processors' wait for the host during all three cases, s | 9, 37, 1 | 35, 19, 16 |
+
+The relays pay a fifth more. The least disturbed run was an old one, and had the best exchanges, so a cost of 0.5% in `480-ranks` and of up to 8% in `small-fields` is possible, and was not told apart from the host's noise.
+`kilometer` was not timed at full size.
+
 ## What lost
 
 | Attempt | Result | Decision |
