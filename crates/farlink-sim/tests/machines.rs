@@ -68,13 +68,12 @@ fn relays_of_a_slow_sender_get_the_parts_of_idle_ones() {
     let machines = Machines { nodes: vec![node; 8], ..Machines::default() };
     run_seeds(2, |seed| {
         let floor_ratio = measure_floor_ratio(&Scenario { seed, ..Scenario::parse(ONE_PAIR).unwrap() }, &machines);
-        eprintln!("XX {seed} {floor_ratio}");
         assert!(floor_ratio < 4.0, "seed {seed}: {floor_ratio}");
     });
 }
 
 /// Simulates two sites with eight relays each.
-fn simulate_subsets(seed: u64, pair_count: u32, faults: &str) -> Report {
+fn simulate_subsets(seed: u64, faults: &str) -> Report {
     let text = format!(
         r#"attachment = "shared"
         site = [
@@ -82,16 +81,16 @@ fn simulate_subsets(seed: u64, pair_count: u32, faults: &str) -> Report {
             {{ name = "atmosphere", ranks = 64, relays = 8, ranks_per_node = 8 }},
         ]
         link = {{ rate = "400 Mbps" }}
-        workload = {{ exchanges = 1, bytes = "60 MB", return_bytes = 0, pairs = {pair_count}, control_messages = 20 }}
+        workload = {{ exchanges = 1, bytes = "60 MB", return_bytes = 0, pairs = 256, control_messages = 20 }}
         fault = [{faults}]"#
     );
     simulate_text(seed, &text)
 }
 
 #[test]
-fn pair_sends_through_three_of_eight_relays() {
+fn pair_sends_through_three_of_many_relays() {
     run_seeds(2, |seed| {
-        let relays = simulate_subsets(seed, 1, "").measurements.relays;
+        let relays = simulate_text(seed, ONE_PAIR).measurements.relays;
         let byte_counts = Vec::from_iter(relays.iter().map(|relay| relay.samples.last().unwrap().forwarded_bytes));
         assert_eq!(byte_counts.iter().filter(|count| **count > 1_000_000).count(), 3, "seed {seed}: {byte_counts:?}");
     });
@@ -103,7 +102,7 @@ fn ranks_survive_the_loss_of_all_three_gateways_of_their_subset() {
     let kill_gateway = |name| format!(r#"{{ action = "kill", gateway = "{name}", exchange = 1, progress = 0.4 }},"#);
     let faults = ["ocean-1", "ocean-2", "ocean-3", "atmosphere-1", "atmosphere-2", "atmosphere-3"].map(kill_gateway);
     run_seeds(4, |seed| {
-        let report = simulate_subsets(seed, 256, &faults.concat());
+        let report = simulate_subsets(seed, &faults.concat());
         assert!(report.measurements.counters["rank.resent_bytes"] > 0, "seed {seed}: the faults missed the exchange");
     });
 }
