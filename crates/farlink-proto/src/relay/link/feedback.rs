@@ -65,6 +65,7 @@ pub(super) fn update_estimate(now: Time, context: &Context, estimate: &mut LinkE
         unconfirmed_bytes: moving_bytes.saturating_sub(held_bytes).saturating_sub(4 * estimate.get_chunk_length()),
         site_rate,
         sibling_rates: serving_siblings.filter_map(|(index, _)| source_rates.get(index).copied()).collect(),
+        inbound_bytes: context.statistics.inbound_bytes,
         sibling_capacity: siblings().flatten().map(|(_, source)| source.capacity).max().unwrap_or(0) as f64,
         is_after_outage: peers
             .iter()

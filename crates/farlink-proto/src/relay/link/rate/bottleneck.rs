@@ -30,6 +30,8 @@ const INITIAL_STEP: f64 = 0.002;
 const STEP_FACTOR: f64 = 1.15;
 /// That factor on a link with a long round trip, whose steps would otherwise need three times as long to find a capacity.
 const LONG_ROUND_STEP_FACTOR: f64 = STEP_FACTOR * STEP_FACTOR * STEP_FACTOR;
+/// The step after a sign that capacity has become free.
+const PROBE_STEP: f64 = 0.12;
 /// The steps double once the capacity has grown by this factor since the measurement.
 const MIN_GROWTH_FACTOR: f64 = 1.03;
 /// The largest step near a rate that has overflowed a short queue. The feedback of such steps arrives before about 2 ms
@@ -261,6 +263,11 @@ impl Bottleneck {
 
     pub fn accelerate_probing(&mut self) {
         self.estimate.step = self.estimate.step.max(2.0 * INITIAL_STEP);
+    }
+
+    /// Raises the rate by long steps, until the next queue.
+    pub fn start_probe(&mut self) {
+        self.estimate.step = self.estimate.step.max(PROBE_STEP);
     }
 
     /// Returns whether `sample` shows the queue of loss-based flows.

@@ -9,6 +9,7 @@ use std::time::Duration;
 
 use super::bottleneck::{Bottleneck, HISTORY_LENGTH, Sample};
 use super::competition::Competition;
+use super::inbound::{InboundMeter, OutboundRound};
 use super::share::compute_share;
 use super::{Feedback, MIN_RATE, RateControl, SLOW_CAPACITY};
 use crate::Time;
@@ -74,6 +75,7 @@ pub struct FastController {
     link: Bottleneck,
     gateway: Bottleneck,
     competition: Competition,
+    inbound: InboundMeter,
     share: f64,
     /// `Round::claimed_share` of the round before.
     claimed_share: f64,
@@ -113,6 +115,7 @@ impl FastController {
             link: Bottleneck::new(rate),
             gateway: Bottleneck::new(rate),
             competition: Competition::default(),
+            inbound: InboundMeter::default(),
             share: 1.0,
             claimed_share: 0.0,
             serving_count: 1,
@@ -280,6 +283,16 @@ impl FastController {
         [sample, Sample { delay, delivery_rate: feedback.own_rate, is_least_share: false, ..sample }]
     }
 
+    /// Probes for the capacity that the inbound traffic has left in the round of `duration` that has just ended.
+    fn follow_inbound_traffic(&mut self, duration: Duration, feedback: &Feedback) {
+        let (capacity, sustained_rate) = (self.link.get_capacity(), self.link.get_sustained_rate());
+        let outbound = OutboundRound { own_rate: feedback.own_rate, capacity, sustained_rate };
+        if self.inbound.finish_round(duration, feedback.inbound_bytes, self.was_backlogged.then_some(outbound)) {
+            self.link.start_probe();
+            self.gateway.start_probe();
+        }
+    }
+
     fn finish_round(&mut self, now: Time, round: Round) {
         let [own_rate, site_rate, pacing_rate] =
             [round.own_rate, round.site_rate, round.pacing_rate].map(|sum| sum / round.sample_count);
@@ -380,6 +393,7 @@ impl RateControl for FastController {
         if now - round.start_time >= feedback.round_duration {
             let round = std::mem::replace(round, Round { start_time: now, ..Round::default() });
             self.finish_round(now, round);
+            self.follow_inbound_traffic(now - round.start_time, feedback);
         }
     }
 

@@ -8,6 +8,7 @@
 mod bottleneck;
 mod competition;
 mod fast;
+mod inbound;
 mod share;
 #[cfg(test)]
 mod shared_link_tests;
@@ -61,6 +62,8 @@ pub(super) struct Feedback {
     pub sibling_rates: Vec<f64>,
     /// The bytes that have not arrived at live peers, beyond a few chunks.
     pub unconfirmed_bytes: u64,
+    /// The bulk bytes that this relay has delivered to its ranks since its start.
+    pub inbound_bytes: u64,
     /// The highest capacity estimate of the other relays of this site, or 0.
     pub sibling_capacity: f64,
     /// Whether all peers have just been silent. Retransmitted heartbeats then show the outage as a queue and a low rate.

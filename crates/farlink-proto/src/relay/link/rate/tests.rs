@@ -212,3 +212,21 @@ fn probing_needs_fewer_rounds_on_a_long_round_trip() {
     });
     assert!(short_rate < 1.03 * CAPACITY && long_rate > 1.05 * CAPACITY, "{short_rate}, {long_rate}");
 }
+
+#[test]
+fn rate_that_inbound_traffic_has_halved_rises_soon_after_its_end() {
+    let [continued_rate, ended_rate] = [true, false].map(|has_continued| {
+        let mut fixture = Fixture::create_settled();
+        let inbound_round_bytes = (0.5 * CAPACITY * ROUND_DURATION.as_secs_f64()) as u64;
+        for milliseconds in [20, 30, 0].repeat(12) {
+            fixture.feedback.inbound_bytes += inbound_round_bytes;
+            fixture.run_rounds(1, 0.5 * CAPACITY, milliseconds);
+        }
+        for _ in 0..5 {
+            fixture.feedback.inbound_bytes += u64::from(has_continued) * inbound_round_bytes;
+            fixture.run_rounds(1, fixture.get_rate(), 0);
+        }
+        fixture.get_rate() / CAPACITY
+    });
+    assert!(ended_rate > 1.2 * continued_rate, "{ended_rate} against {continued_rate}");
+}
