@@ -156,10 +156,12 @@ mod tests {
 
     #[test]
     fn only_the_largest_backlog_holds_half_of_the_target() {
-        let mut scheduler = GrantScheduler::default();
-        (0..20).for_each(|rank| scheduler.set_demand(rank, Demand { backlog: 100 << rank, granted: 0 }));
-        while scheduler.select_rank(1, 30).is_some() {}
-        let granted = Vec::from_iter(scheduler.demands.values().map(|demand| demand.granted));
-        assert_eq!((&granted[..19], granted[19]), (&[2; 19][..], 15));
+        for (target, expected_part) in [(30, 2), (100, 5)] {
+            let mut scheduler = GrantScheduler::default();
+            (0..20).for_each(|rank| scheduler.set_demand(rank, Demand { backlog: 100 << rank, granted: 0 }));
+            while scheduler.select_rank(1, target).is_some() {}
+            let granted = Vec::from_iter(scheduler.demands.values().map(|demand| demand.granted));
+            assert_eq!((&granted[..19], granted[19]), (&[expected_part; 19][..], target / 2));
+        }
     }
 }
