@@ -19,6 +19,7 @@ Decisions:
 - [Windows that follow the link](windows-that-follow-the-link.md)
 - [A model-based rate controller](rate-controller-model.md)
 - [Short queues, and queues that other flows fill](short-and-shared-queues.md)
+- [The long tail of a large exchange](long-tail.md)
 
 Bugs:
 
