@@ -60,6 +60,16 @@ The whole exchange went from 1.18 to 1.14, and its worst from 1.41 to 1.24. *Cos
 **5. A relay that uses a fifth of its share may take that of idle siblings**, at a site with more than four. It had to use three quarters. Grants cover 40 ms of the rate, so a sender with a delay of 80 ms never did,
 and stayed at 3/16 of an idle link. That pair went from 10.3 to 2.1. *Cost:* the whole exchange went from 1.13 to 1.14, which is within the spread of its seeds.
 
+## Real processes
+
+`farlink run` had 32 + 32 Rust ranks, 8 + 8 equal relays and `subset` attachment, on 12 cores of a busy machine: Zipf pairs, 250 MB and 100 MB at 1 Gbps. Commit `9f049e24` alternated with a build that has
+these and the other changes for speed. All six runs kept every promise. The ranges of three seeds overlap, so this shows that subsets of three work, and no gain.
+
+| Time ÷ floor | First exchange | Second | A gateway is lost | A drain too |
+| --- | --- | --- | --- | --- |
+| Before | 1.31–1.51 | 1.11–1.17 | 1.12–1.16 | 1.07–1.12 |
+| After | 1.24–1.40 | 1.07–1.22 | 1.06–1.17 | 1.04–1.11 |
+
 ## What lost
 
 Means of four seeds without slow gateways, against the variant without the attempt.
@@ -89,4 +99,4 @@ Means of four seeds without slow gateways, against the variant without the attem
 - **Gateways with very different round trips.** In a first form of the model, a slow gateway's delay also applied to the wide area. With 160 ms more at two of four, a source relay stayed in the slow state for seconds,
   and the checker reported a violation in up to two of six seeds, whose text I did not record. That form did not tell the transport or the checker of the delay. With the `delay` fault instead,
   twelve seeds kept every promise, and took 1.3 to 2.9 floors.
-- **Real machines.** A starved node, the cost of packets and the tail of `kilometer` on one machine are outside the model. These changes have no run of real processes of their own.
+- **Real machines.** A starved node, the cost of packets and the tail of `kilometer` on one machine are outside the model. No change was measured alone with real processes.
