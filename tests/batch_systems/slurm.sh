@@ -229,7 +229,9 @@ test_pbs() {
   for site in ocean atmosphere; do
     : > ../$site.log
     job_ids[$site-1]=$(qsub -j oe -o ../$site-1.log -V -v RELAY=$site-1 "$examples/relay.pbs")
-    job_ids[$site]=$(qsub -j oe -o ../$site.log -l nodes=1:ppn=2 -V -v SITE=$site,LABEL=step-0,PROGRAM=./program "$examples/ranks.pbs")
+    # Two of Open MPI's launchers that create the same session directory at once fail.
+    job_ids[$site]=$(OMPI_MCA_orte_tmpdir_base=$PWD/session-$site \
+      qsub -j oe -o ../$site.log -l nodes=1:ppn=2 -V -v SITE=$site,LABEL=step-0,PROGRAM=./program "$examples/ranks.pbs")
   done
   wait_for_progress
   crash_relay_and_finish

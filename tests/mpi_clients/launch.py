@@ -13,7 +13,7 @@ import time
 from collections.abc import Iterator, Mapping, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, contextmanager
-from dataclasses import dataclass, field, replace
+from dataclasses import dataclass, field
 from pathlib import Path
 from typing import Any
 
@@ -57,11 +57,17 @@ class Launcher:
 
     def run_process(self, command: Sequence[str], directory: Path, timeout: float) -> tuple[int | None, str, str]:
         """Returns the exit status, which is None after a timeout, and the standard output and error."""
-        with tempfile.TemporaryFile() as output, tempfile.TemporaryFile() as errors:
+        with (
+            tempfile.TemporaryFile() as output,
+            tempfile.TemporaryFile() as errors,
+            tempfile.TemporaryDirectory(ignore_cleanup_errors=True) as session_directory,
+        ):
+            # Two of Open MPI's launchers that create the same session directory at once fail.
+            defaults = {"OMPI_MCA_mpi_yield_when_idle": "1", "OMPI_MCA_orte_tmpdir_base": session_directory}
             process = subprocess.Popen(
                 command,
                 cwd=directory,
-                env={**os.environ, "OMPI_MCA_mpi_yield_when_idle": "1", **self.environment},
+                env={**os.environ, **defaults, **self.environment},
                 stdin=subprocess.DEVNULL,
                 stdout=output,
                 stderr=errors,
@@ -115,10 +121,6 @@ class Launcher:
                 relays.callback(relay.kill)
             yield job
 
-    def isolate_site(self, job: Path, site: str) -> Launcher:
-        """Two of Open MPI's launchers that create the same session directory at once fail, so each site gets its own."""
-        return replace(self, environment={**self.environment, "OMPI_MCA_orte_tmpdir_base": str(job.with_name(site))})
-
     def run_campaign(self, script: Path, listing: str, directory: Path, timeout: float) -> list[Outcome]:
         """Runs `script` for two ranks in each site's subdirectory of `directory`, under `farlink launch`."""
         with self.start_loopback_relays((2, 2)) as job, ThreadPoolExecutor() as executor:
@@ -128,7 +130,7 @@ class Launcher:
                 command += ["--config", str(job), "--site", site, "--list-checkpoints", listing, "--", str(script)]
                 command += [*shlex.split(LAUNCHERS[self.implementation]), "-np", "2"]
                 start = time.monotonic()
-                status, output, errors = self.isolate_site(job, site).run_process(command, directory / site, timeout)
+                status, output, errors = self.run_process(command, directory / site, timeout)
                 report = json.loads(output.splitlines()[-1]) if status == 0 else {}
                 return Outcome(status == 0, status is None, output + errors, time.monotonic() - start, report)
 
@@ -142,7 +144,7 @@ class Launcher:
 
             def run_site(site: str, rank_count: int) -> Outcome:
                 command = [str(self.farlink), "exec", "--config", str(job), "--site", site, "--", *program]
-                return self.isolate_site(job, site).run_natively([(rank_count, command)], directory, timeout)
+                return self.run_natively([(rank_count, command)], directory, timeout)
 
             first, second = executor.map(run_site, SITES, rank_counts)
         return Outcome(

@@ -39,7 +39,8 @@ fn assert_check(directory: &TempDir, arguments: &str, expected: &[(&str, &str)])
     let mut command = Command::new(env!("CARGO_BIN_EXE_farlink"));
     command.arg("check").args(arguments.split(' ')).current_dir(directory).env_remove("FARLINK_CONFIG");
     command.env("PATH", format!("{}:{}", directory.path().display(), std::env::var("PATH").unwrap()));
-    let output = command.output().unwrap();
+    // Concurrent tests must not share Open MPI's session directory.
+    let output = command.env("TMPDIR", directory.path()).output().unwrap();
     let text = String::from_utf8([output.stdout, output.stderr].concat()).unwrap();
     for (outcome, part) in expected {
         assert!(

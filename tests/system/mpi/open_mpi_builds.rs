@@ -40,6 +40,8 @@ test_libraries!(callbacks_of_the_world_communicate_and_run_once, [open_mpi_symbo
 fn check_program(fixture: &Fixture) -> String {
     let mut command = Command::new(env!("CARGO_BIN_EXE_farlink"));
     command.args(["check", "--program"]).arg(fixture.directory.path().join(SITES[0])).env_remove("FARLINK_CONFIG");
+    // Concurrent tests must not share Open MPI's session directory.
+    command.env("TMPDIR", fixture.directory.path());
     // The variables of a launcher must not make the check one of its ranks.
     run_tool(command.envs([("SLURM_JOBID", "1"), ("SLURM_STEP_ID", "0"), ("SLURM_NODELIST", "node")]))
 }
