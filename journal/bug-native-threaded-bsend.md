@@ -6,3 +6,4 @@
 Without Farlink, a loop of `MPI_Bsend` beside a thread that calls `MPI_Iprobe` crashed in 3 of 3 runs, at the same instruction of `mca_pml_cm.so`.
 
 **Fix.** It is the native defect `threaded_bsend`: under that transport alone, programs with threads use standard sends instead. The other transports and libraries still run buffered sends from threads.
+The wider defect [`threaded_send`](bug-native-threaded-send.md) has since replaced it.

@@ -2,7 +2,7 @@
 
 import random
 from contextlib import nullcontext
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from functools import partial
 
 import callbacks
@@ -148,6 +148,9 @@ def generate_program(plan: Plan) -> Program:
     thread_count = generator.randint(2, 3)
     calls = [[] for _ in range(job.rank_count)]
     program = Program(calls, known_defects=plan.known_defects, is_thread_multiple=job.has_threads)
+    if "threads" in plan.features and "threaded_send" in plan.known_defects:
+        program.avoided_defects.add("threaded_send")
+        plan = replace(plan, features=plan.features - {"threads"})
     builders = [
         Builder(program, thread, plan.features, job.site_sizes[0])
         for thread in range(thread_count if "threads" in plan.features else 1)

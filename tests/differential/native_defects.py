@@ -14,7 +14,7 @@ class NativeDefect(NamedTuple):
 
 NATIVE_DEFECTS = {
     "restarted_bsend": NativeDefect(("openmpi",), "a restarted MPI_Bsend_init of a large message delivers wrong data"),
-    "threaded_bsend": NativeDefect(("openmpi-ofi",), "a buffered send can crash while another thread is in a call"),
+    "threaded_send": NativeDefect(("openmpi-ofi",), "a send that another thread completes can cause a crash"),
     "fortran_ialltoallw": NativeDefect(("openmpi",), "Fortran's MPI_IALLTOALLW crashes when it completes"),
     "fortran_reduce_scatter": NativeDefect(("openmpi5",), "Fortran's MPI_IREDUCE_SCATTER frees the caller's counts"),
     "fortran_alltoallv_init": NativeDefect(("openmpi5",), "Fortran's MPI_ALLTOALLV_INIT corrupts the heap"),

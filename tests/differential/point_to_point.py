@@ -180,8 +180,6 @@ class Exchange:
             mode = builder.choose("", *"r" * self.is_ready, synchronous_sends="s", buffered_sends="b")
             if mode == "b" and self.precedes_disconnect and builder.avoids("disconnect_after_bsend"):
                 mode = ""
-            if mode == "b" and "threads" in builder.features and builder.avoids("threaded_bsend"):
-                mode = ""
             send.is_synchronous = mode == "s"
             may_block = self.blocking_side != "receives" or mode == "b"
             form = builder.choose("I{}send", *["{}send"] * may_block, persistent_requests="{}send_init")

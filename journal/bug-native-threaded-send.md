@@ -1,0 +1,14 @@
+# The differential test met a race in Open MPI's send requests
+
+**Found by** a whole run of CI on an overloaded machine. Under Open MPI 4.1.4 with libfabric, seed 636 crashed in an `MPI_Isend` of the native channel, while three threads were in MPI calls. Its native run had passed, so it counted against Farlink.
+
+**Cause.** In the `cm` layer, the thread that completes a send sets `req_pml_complete` and then reads `req_free_called`. The thread that frees the request sets the second and then reads the first. No lock covers this, so both can return
+the request to the free list, and a later send follows a null pointer there. The faulting instruction was the read of that list's head.
+
+Without Farlink, a loop of `MPI_Isend` and `MPI_Test` beside a thread that calls `MPI_Iprobe` passed twice for 15 s. With a timer signal that stalls the probing threads for 3 µs in every 40 µs, as a preemption would, it crashed in 2 of 2 runs,
+at the same instruction of `mca_pml_cm.so`, also called from `MPI_Isend`.
+
+**Fix.** No legal send avoids the race, so the native defect `threaded_send` replaces [`threaded_bsend`](bug-native-threaded-bsend.md): under that transport alone, a program has one thread, and its buffered sends are back.
+That concerns 78 of CI's 250 programs, which the six other libraries and transports still run with threads. No system test runs concurrent threads under that transport.
+
+**Cost.** Nothing tests concurrent threads under `cm` any more. A program whose threads call MPI at once can crash there, with or without Farlink.
