@@ -17,6 +17,20 @@ fn bind_silent_port() -> (TcpListener, Address) {
 }
 
 #[test]
+fn relay_has_a_lan_thread_for_each_bulk_thread_up_to_four() {
+    let deployment = Deployment::new([1, 1], [1, 1]);
+    for (relay_index, thread_count, expected_count) in [(0, "2", 2), (1, "6", 4)] {
+        let relay = deployment.start_relay_with(&deployment.job, relay_index, &["--threads", thread_count]);
+        // A thread sets its name after it starts.
+        wait_until(|| {
+            let tasks = std::fs::read_dir(format!("/proc/{}/task", relay.get_pid())).unwrap();
+            let names = tasks.filter_map(|task| std::fs::read_to_string(task.ok()?.path().join("comm")).ok());
+            names.filter(|name| name.starts_with("farlink-lan-")).count() == expected_count
+        });
+    }
+}
+
+#[test]
 fn relay_behind_nat_listens_on_its_own_interfaces() {
     let deployment = Deployment::new([1, 1], [1, 1]);
     // Only the relay's own copy has the public address, which it never dials. Its peer dials the forwarded port.

@@ -129,11 +129,14 @@ mod tests {
 
     #[test]
     fn burst_does_not_grow_with_the_capacity() {
-        let inline_counts = [4, 1024].map(|rank_count| {
-            let mut budget = InlineBudget::new(rank_count);
-            (0..1000).filter(|tag| post_payload(&mut budget, Time(0), *tag, 2048)).count()
-        });
-        assert_eq!(inline_counts, [16, 8]);
+        for (length, tag_count, expected_counts) in [(2048, 1000, [16, 8]), (1000, 1000, [33, 17]), (1000, 1, [32, 17])]
+        {
+            let inline_counts = [4, 1024].map(|rank_count| {
+                let mut budget = InlineBudget::new(rank_count);
+                (0..1000).filter(|index| post_payload(&mut budget, Time(0), index % tag_count, length)).count()
+            });
+            assert_eq!(inline_counts, expected_counts, "length {length}, tag_count {tag_count}");
+        }
     }
 
     #[test]

@@ -402,6 +402,9 @@ mod tests {
             assert_eq!(streams.min_progress_time, convert_seconds(min_progress_time));
             assert_eq!(sum_bytes(&streams), expected_counts.map(|count| count * length));
         }
+        // Only a visit of the streams finds these times, which `min_progress_time` does not reflect.
+        streams.streams.values_mut().for_each(|stream| stream.progress_time = Time(0));
+        assert_eq!(sum_bytes(&streams), [2 * length, 2 * length, 0]);
     }
 
     #[test]

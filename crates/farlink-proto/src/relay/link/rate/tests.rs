@@ -103,6 +103,7 @@ fn stall_without_a_queue_or_behind_a_deep_one_is_no_overflow() {
         fixture.run_rounds(1, 0.3 * CAPACITY, queue_milliseconds);
         let capacity = fixture.controller.estimate_capacity();
         assert!(capacity > 0.97 * CAPACITY, "a queue of {queue_milliseconds} ms leaves {capacity}");
+        assert!(!fixture.controller.is_near_overflow(), "a queue of {queue_milliseconds} ms counts as an overflow");
         assert!(fixture.get_rate() > min_fraction * CAPACITY, "{}", fixture.get_rate() / CAPACITY);
     }
 }
