@@ -628,6 +628,7 @@ Decisions:
 - [What the simulator found](simulator-findings.md)
 - [Tests and promises that had become weaker](test-strength.md)
 - [An independent review of changed tests](test-strength-review.md)
+- [Tests of fast paths that passed without them](fast-path-mutations.md)
 
 Bugs:
 
@@ -649,5 +650,7 @@ Bugs:
 - [`verify` ignores the statistics of relays with their own names](bug-verify-ignores-named-relays.md)
 - [A test of exit statuses met a race in MPICH's launcher](bug-hydra-placeholder-status.md)
 - [The differential test met a race in Open MPI's buffered sends](bug-native-threaded-bsend.md)
+- [The differential test met a race in Open MPI's send requests](bug-native-threaded-send.md)
+- [Tests shared Open MPI's session directory](bug-shared-session-directory.md)
 - [`scenarios::slow_receiver` failed on a busy machine](bug-slow-receiver-test.md)
 - [The test of wildcard receives from threads timed out in CI](bug-wildcard-threads-timeout.md)
