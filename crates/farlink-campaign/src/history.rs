@@ -7,7 +7,7 @@ use std::time::Duration;
 use farlink_config::{RunLabel, RunName};
 use serde::{Deserialize, Serialize};
 
-use crate::late_writer::LateWriter;
+use crate::late_writer::{LateWriteRange, LateWriter};
 use crate::selection::Selection;
 
 /// A copy of `FARLINK_LABEL`. Open MPI's `mpirun` exports only variables with this prefix to other nodes by default.
@@ -127,6 +127,10 @@ pub struct Observations {
     pub(crate) max_lag_count: usize,
     #[serde(default, skip_serializing_if = "EndEvidence::is_default")]
     pub(crate) end_evidence: EndEvidence,
+    /// Like `History::late_writer`, for the attempts before each rollback. One range for all would include every checkpoint
+    /// that the user has gone back from.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub(crate) rollback_writers: Vec<(LateWriteRange, Vec<Attempt>)>,
 }
 
 /// The checkpoints that a site has listed, with their origins. The default value is that of a new campaign.
@@ -168,7 +172,12 @@ impl History {
 
     /// Iterates over the attempts whose ranks may still write a checkpoint that matters.
     pub(crate) fn iter_recent_attempts(&self) -> impl Iterator<Item = Attempt> {
-        self.late_writer.iter().flat_map(|(_, attempts)| attempts).chain(&self.last_attempt).copied()
+        self.iter_late_attempts().chain(&self.last_attempt).copied()
+    }
+
+    fn iter_late_attempts(&self) -> impl Iterator<Item = &Attempt> {
+        let earlier = self.observations.rollback_writers.iter().flat_map(|(_, attempts)| attempts);
+        earlier.chain(self.late_writer.iter().flat_map(|(_, attempts)| attempts))
     }
 
     /// Returns whether the first new checkpoint of the last attempt is unusable, because an earlier rank may write it.
@@ -176,12 +185,22 @@ impl History {
         self.late_writer.is_some()
     }
 
-    pub(crate) fn get_late_writer(&self) -> Option<LateWriter> {
-        self.late_writer.as_ref().map(|(writer, _)| *writer)
+    /// Returns pairs of checkpoints. No restart uses a checkpoint of the last attempt that follows the first of a pair, and
+    /// precedes the second common checkpoint after the other.
+    pub fn list_skipped_ranges(&self) -> Vec<(u64, u64)> {
+        let find_limits = |range: LateWriteRange| {
+            (range.completed_checkpoint.max(self.get_start_checkpoint()), range.writer.newest_checkpoint)
+        };
+        self.iter_late_write_ranges().map(find_limits).collect()
+    }
+
+    pub(crate) fn iter_late_write_ranges(&self) -> impl Iterator<Item = LateWriteRange> {
+        let latest = self.late_writer.iter().map(|&(writer, _)| LateWriteRange { completed_checkpoint: 0, writer });
+        latest.chain(self.observations.rollback_writers.iter().map(|(range, _)| *range))
     }
 
     pub(crate) fn count_late_attempts(&self) -> usize {
-        self.late_writer.as_ref().map_or(0, |(_, attempts)| attempts.len())
+        self.iter_late_attempts().count()
     }
 
     /// Returns the checkpoint of the last attempt, or 0.
@@ -230,13 +249,12 @@ impl History {
     }
 
     /// Records that `attempt` starts while the site may have the `checkpoints`, and no others after that of `attempt`.
-    /// `is_locked` is whether an earlier attempt still holds a lock.
     pub(crate) fn begin_attempt(
         &mut self,
         attempt: Attempt,
         selection: &Selection,
         checkpoints: &BTreeSet<u64>,
-        (earlier_ranks, is_locked): (EarlierRanks, bool),
+        earlier_ranks: EarlierRanks,
     ) {
         // An earlier checkpoint that is no longer listed may return from an archive.
         let earlier = self.iter_checkpoints().filter(|checkpoint| *checkpoint <= attempt.checkpoint);
@@ -245,9 +263,14 @@ impl History {
             (checkpoint, if is_usable { self.find_origin(checkpoint) } else { Origin::Ambiguous })
         };
         let origins = earlier.chain(checkpoints.iter().copied()).map(find_entry).collect();
-        // Its limit would make every checkpoint unusable that the user has gone back from.
-        self.late_writer.take_if(|_| selection.is_rollback && !is_locked);
-        self.update_late_writer(selection, earlier_ranks);
+        self.remove_passed_writers(selection);
+        if let Some((removed_checkpoint, newest_checkpoint)) = selection.before_rollback {
+            self.move_to_rollback_writers(self.get_start_checkpoint());
+            self.add_late_writer(newest_checkpoint, earlier_ranks);
+            self.move_to_rollback_writers(removed_checkpoint);
+        } else {
+            self.add_late_writer(selection.newest_checkpoint, earlier_ranks);
+        }
         *self = Self {
             last_attempt: Some(attempt),
             protected_checkpoint: attempt.checkpoint,
@@ -263,26 +286,41 @@ impl History {
                 } else {
                     0
                 },
+                rollback_writers: std::mem::take(&mut self.observations.rollback_writers),
                 ..self.observations
             },
         };
     }
 
     /// A late writer ends only when an attempt has passed it. The end of its lock may be an eviction.
-    fn update_late_writer(&mut self, selection: &Selection, earlier_ranks: EarlierRanks) {
-        let Selection { checkpoint, newest_checkpoint, .. } = *selection;
-        let earlier = self.late_writer.take_if(|(writer, _)| checkpoint > writer.newest_checkpoint);
-        if let Some(((_, attempts), last_attempt)) = earlier.zip(self.last_attempt)
-            && selection.may_precede_late_write
-        {
-            self.late_writer = Some((LateWriter { attempt_number: last_attempt.number, newest_checkpoint }, attempts));
-        }
+    fn remove_passed_writers(&mut self, selection: &Selection) {
+        let Selection { checkpoint, newest_checkpoint, may_precede_late_write, .. } = *selection;
+        let last_attempt = self.last_attempt.filter(|_| may_precede_late_write);
+        let successor = last_attempt.map(|attempt| LateWriter { attempt_number: attempt.number, newest_checkpoint });
+        let retain_writer = |writer: &mut LateWriter| {
+            let remaining = if checkpoint > writer.newest_checkpoint { successor } else { Some(*writer) };
+            *writer = remaining.unwrap_or(*writer);
+            remaining.is_some()
+        };
+        self.late_writer.take_if(|(writer, _)| !retain_writer(writer));
+        self.observations.rollback_writers.retain_mut(|(range, _)| retain_writer(&mut range.writer));
+    }
+
+    /// Adds the last attempt, after which no site has had a checkpoint beyond `newest_checkpoint`.
+    fn add_late_writer(&mut self, newest_checkpoint: u64, earlier_ranks: EarlierRanks) {
         let may_run = earlier_ranks != EarlierRanks::LastEnded;
         if let Some(last_attempt) = self.last_attempt.filter(|_| may_run) {
             let new_writer = LateWriter { attempt_number: last_attempt.number, newest_checkpoint };
             let (writer, attempts) = self.late_writer.get_or_insert((new_writer, Vec::new()));
             writer.newest_checkpoint = writer.newest_checkpoint.max(newest_checkpoint);
             attempts.extend((earlier_ranks == EarlierRanks::MayRun).then_some(last_attempt));
+        }
+    }
+
+    /// The late writer writes only greater numbers than `completed_checkpoint`.
+    fn move_to_rollback_writers(&mut self, completed_checkpoint: u64) {
+        if let Some((writer, attempts)) = self.late_writer.take() {
+            self.observations.rollback_writers.push((LateWriteRange { completed_checkpoint, writer }, attempts));
         }
     }
 }

@@ -20,7 +20,15 @@ pub(crate) struct LateWriter {
     pub newest_checkpoint: u64,
 }
 
-impl LateWriter {
+/// A late writer with its lower limit, which matters once the user has gone back to an earlier checkpoint.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct LateWriteRange {
+    /// The writer writes only greater numbers than this one.
+    pub completed_checkpoint: u64,
+    pub writer: LateWriter,
+}
+
+impl LateWriteRange {
     /// Returns whether a late writer may have written `checkpoint`, which seems to have `origin`. `common` has the
     /// checkpoints of all sites. After a signal, each site has at least `late_attempt_count` attempts that may have late
     /// writers. Without one it is 0, because the attempt's first checkpoint then is the only one that they can write.
@@ -30,13 +38,16 @@ impl LateWriter {
         common: &CheckpointSet,
         late_attempt_count: usize,
     ) -> bool {
+        let LateWriter { attempt_number, newest_checkpoint } = self.writer;
         // An attempt's last checkpoint may follow a signal, and precede the late writer's. No other one does, so two show
         // that it has passed that. Each late attempt of a site may have added one that only seems to have `origin`.
         let is_passed = || {
-            let later = common.iter().skip_while(|(number, _)| *number <= self.newest_checkpoint);
+            let later = common.iter().skip_while(|(number, _)| *number <= newest_checkpoint);
             let mut new = later.take_while(|(number, _)| *number <= checkpoint).filter(|(_, other)| *other == origin);
             new.nth(late_attempt_count + 1).is_some()
         };
-        matches!(origin, Origin::Attempt { number, .. } if number > self.attempt_number) && !is_passed()
+        checkpoint > self.completed_checkpoint
+            && matches!(origin, Origin::Attempt { number, .. } if number > attempt_number)
+            && !is_passed()
     }
 }

@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
 
 use crate::history::{Evidence, Origin};
-use crate::late_writer::LateWriter;
+use crate::late_writer::LateWriteRange;
 use crate::selection::{Selection, select_checkpoint};
 use crate::{Attempt, History, Outcome, OutcomeKind};
 
@@ -32,7 +32,7 @@ pub(crate) struct Offer {
     pub inventory: Result<Inventory, Outcome>,
     /// Whether the site has repeated its listing until the listing timeout.
     pub is_final: bool,
-    pub late_writer: Option<LateWriter>,
+    pub late_write_ranges: Vec<LateWriteRange>,
     /// The number of attempts that may have left a late writer at this site.
     pub late_attempt_count: usize,
     /// The outcome if the common checkpoint is not after this one, from which too many attempts or launches have started.

@@ -30,8 +30,9 @@ pub(crate) struct Selection {
     pub reached_checkpoint: u64,
     /// Whether only the success of its attempt makes `checkpoint` usable. A late writer's may then still follow.
     pub may_precede_late_write: bool,
-    /// Whether the user has removed later checkpoints at every site.
-    pub is_rollback: bool,
+    /// Present if the user has removed later checkpoints at every site: the values that `checkpoint` and
+    /// `newest_checkpoint` would have with them.
+    pub before_rollback: Option<(u64, u64)>,
     /// Whether no listing lacks a later checkpoint that a record, another listing or a signal leads to expect.
     pub are_listings_consistent: bool,
     /// Describes the later checkpoints that the attempt gives up.
@@ -78,14 +79,17 @@ impl<'a> Survey<'a> {
         };
         let (listed, known) = (list_sets(false), list_sets(true));
         // A site that has missed the start of an attempt still has the late writer that this attempt has passed.
-        let find_writer = |offer: &&Offer| {
+        let iter_writers = |&offer: &&'a Offer| {
             let attempts = offers.iter().flat_map(|other| other.last_attempt);
             let later_attempts = attempts.filter(|attempt| attempt.number > offer.get_last_number());
             let start_checkpoint = later_attempts.map(|attempt| attempt.checkpoint).max().unwrap_or(0);
-            let writer = offer.late_writer.filter(|writer| start_checkpoint <= writer.newest_checkpoint)?;
-            Some((writer, offer.last_attempt.map(Origin::from).zip(offer.evidence.unlocked_checkpoint)))
+            let unlocked = offer.last_attempt.map(Origin::from).zip(offer.evidence.unlocked_checkpoint);
+            let ranges = offer.late_write_ranges.iter();
+            ranges
+                .filter(move |range| start_checkpoint <= range.writer.newest_checkpoint)
+                .map(move |range| (range, unlocked))
         };
-        let writers = Vec::from_iter(offers.iter().filter_map(find_writer));
+        let writers = Vec::from_iter(offers.iter().flat_map(iter_writers));
         let common = intersect_sets(&known);
         let has_signal = offers.iter().any(|offer| offer.evidence.has_signal);
         let late_attempt_count =
@@ -107,7 +111,7 @@ impl<'a> Survey<'a> {
         };
         let matching = CheckpointSet::from_iter(iter_later(&intersect_sets(&listed), 0).copied());
         let is_unpassed = |entry: &(u64, Origin)| {
-            let mut writers = offers.iter().flat_map(|offer| offer.late_writer);
+            let mut writers = offers.iter().flat_map(|offer| &offer.late_write_ranges);
             writers.any(|writer| writer.may_write(*entry, &common, late_attempt_count))
         };
         let unpassed = matching.iter().copied().filter(is_unpassed).collect();
@@ -188,8 +192,11 @@ impl<'a> Survey<'a> {
                  missing checkpoints; or, {remedy}"
             ));
         }
-        let sets = if is_rollback { &self.listed } else { &self.known };
-        let written = sets.iter().flatten().filter(|(_, origin)| *origin != Origin::Supplied);
+        let find_newest = |sets: &[CheckpointSet]| {
+            let written = sets.iter().flatten().filter(|(_, origin)| *origin != Origin::Supplied);
+            written.map(|(number, _)| *number).fold(checkpoint, u64::max)
+        };
+        let removed_checkpoint = confirmed.last().map(|(number, _)| *number).filter(|_| is_rollback);
         let has_leftover = self.listed.iter().flatten().any(|(number, _)| *number > checkpoint);
         let warning = match confirmed.last() {
             Some((newest, _)) => {
@@ -204,10 +211,10 @@ impl<'a> Survey<'a> {
             checkpoint,
             campaign_id: self.find_campaign_id(),
             unusable_checkpoints: self.unusable_checkpoints.clone(),
-            newest_checkpoint: written.map(|(number, _)| *number).fold(checkpoint, u64::max),
+            newest_checkpoint: find_newest(if is_rollback { &self.listed } else { &self.known }),
             reached_checkpoint: self.matching.last().map_or(checkpoint, |(number, _)| *number),
             may_precede_late_write: self.unpassed.contains(start),
-            is_rollback,
+            before_rollback: removed_checkpoint.map(|number| (number, find_newest(&self.known).max(number))),
             are_listings_consistent: !is_rollback
                 && self.listed.iter().all(|set| iter_later(set, checkpoint).next().is_none())
                 && !(0..self.offers.len()).any(|site| self.lacks_signal_checkpoint(site)),

@@ -148,7 +148,7 @@ impl Launcher {
                 Err(error) => Err(describe_listing_error(self.get_site_name(self.settings.site), error)),
             },
             is_final,
-            late_writer: self.history.get_late_writer(),
+            late_write_ranges: self.history.iter_late_write_ranges().collect(),
             late_attempt_count: self.history.count_late_attempts(),
             exhausted_checkpoint: exhausted_checkpoint.or_else(stalled_checkpoint),
         }
@@ -267,7 +267,7 @@ impl Launcher {
         let (attempt, reached_checkpoint) = (*attempt, selection.reached_checkpoint);
         let leftover_end_time = self.leftover_end_time.max(now + compute_leftover_window(&self.history.observations));
         self.status.newest_checkpoint = 0;
-        self.history.begin_attempt(attempt, selection, &checkpoints, (earlier_ranks, is_locked));
+        self.history.begin_attempt(attempt, selection, &checkpoints, earlier_ranks);
         // A late writer already makes the first new checkpoint unusable, and a second mark would cost the next one too.
         self.leftover_end_time = if self.history.has_late_writer() { now } else { leftover_end_time };
         (self.started_count, self.status.is_running, self.wait_start_time) = (self.started_count + 1, true, now);

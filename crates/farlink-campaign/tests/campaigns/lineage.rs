@@ -283,7 +283,7 @@ fn second_checkpoint_of_an_attempt_passes_partial_files() {
 }
 
 #[test]
-fn failure_before_a_rollback_makes_only_the_first_new_checkpoint_unusable() {
+fn failure_before_a_rollback_leaves_the_repeated_checkpoints_usable() {
     let mut world = World::start_campaign(39, |world| world.sites[0].settings.max_attempts = 2);
     world.kill_ranks(0);
     world.run_until(|world| world.runs.len() == 2);

@@ -87,6 +87,63 @@ fn silence_that_is_short_or_has_ended_costs_no_checkpoint() {
     }
 }
 
+/// Removes every checkpoint after 10, and launches every site again. Processes and runs then count from 0.
+fn roll_back_campaign(world: &mut World) {
+    world.sites.iter_mut().for_each(|site| site.disk.retain(|step, _| *step <= 10));
+    world.sites[0].settings.max_attempts = 20;
+    world.processes.clear();
+    world.runs.clear();
+    world.submit_all_sites();
+}
+
+/// The paused rank of the first site overwrites checkpoint 40 of the first run, which then fails. Inspects the next start.
+fn restart_after_late_write(world: &mut World) -> (u64, bool) {
+    world.run_until(|world| world.runs.first().is_some_and(|run| run.step == 44));
+    world.sites[0].paused_ranks[0].resume_time = world.now;
+    world.kill_ranks(1);
+    world.inspect_start(1)
+}
+
+/// Returns a campaign whose first attempt has left a rank that writes checkpoint 40. Its launches have ended, after a second
+/// attempt up to `second_step` if there is one, and a rollback has followed.
+fn roll_back_beside_late_writer(has_lock: bool, second_step: Option<u64>) -> World {
+    let mut world = World::start_campaign(39, |world| {
+        world.use_several_files();
+        world.sites[0].settings.max_attempts = 1 + u32::from(second_step.is_some());
+    });
+    world.pause_rank(0, Time(u64::MAX), has_lock);
+    if let Some(step) = second_step {
+        world.run_until(|world| world.runs.get(1).is_some_and(|run| run.step == step));
+        world.kill_ranks(0);
+    }
+    world.expect_outcome(SiteFailed { site: 0 }, "--max-attempts");
+    roll_back_campaign(&mut world);
+    world
+}
+
+#[test]
+fn late_writer_from_before_a_rollback_is_not_read() {
+    for (has_lock, second_step) in [true, false].into_iter().flat_map(|lock| [(lock, None), (lock, Some(54))]) {
+        let mut world = roll_back_beside_late_writer(has_lock, second_step);
+        assert_eq!(restart_after_late_write(&mut world), (35, true), "{has_lock} {second_step:?}");
+    }
+}
+
+#[test]
+fn late_writer_from_before_a_rollback_costs_only_its_own_checkpoint() {
+    let mut world = roll_back_beside_late_writer(true, None);
+    // The first of these failures leaves another late writer, which writes checkpoint 20.
+    world.run_until(|world| world.runs.first().is_some_and(|run| run.step == 19));
+    world.pause_rank(0, Time(u64::MAX), true);
+    for (run, step) in [(1, 29), (2, 44), (3, 49)] {
+        world.run_until(|world| world.runs.get(run).is_some_and(|run| run.step == step));
+        world.kill_ranks(1);
+    }
+    world.expect_outcome(Finished, "attempt 6");
+    assert_eq!(world.list_start_checkpoints(), [10, 15, 25, 35, 45]);
+    assert!(world.sites.iter().all(|site| site.record.list_skipped_ranges().is_empty()));
+}
+
 /// The third launch should start from 55. The launchers observe the same as if the silent node had died, and a model with
 /// one checkpoint in each allocation must then progress.
 #[test]

@@ -302,14 +302,18 @@ impl<'a> Driver<'a> {
             tracing::warn!("the sites list no usable common checkpoint, so the campaign returns to the initial state");
         }
         tracing::info!("attempt {} starts from checkpoint {}", attempt.number, attempt.checkpoint);
-        if history.has_late_writer() && self.arguments.list_checkpoints.is_some() {
+        let skipped_ranges = history.list_skipped_ranges().into_iter();
+        for (start_checkpoint, newest_checkpoint) in
+            skipped_ranges.filter(|_| self.arguments.list_checkpoints.is_some())
+        {
             let other_cause = match self.arguments.discard_checkpoints {
                 Some(_) => "",
                 None => ", or have left a part of one, which only --discard-checkpoints removes",
             };
             tracing::warn!(
-                "a rank of an earlier attempt may still write a checkpoint{other_cause}, so no restart will use the first new \
-                 common one"
+                "a rank of an earlier attempt may still write a checkpoint{other_cause}, so no restart will use one after \
+                 {start_checkpoint} and before the second common one after {newest_checkpoint}. Each failure within that range can \
+                 extend it. With --discard-checkpoints and a secret_file with locks between nodes, only a lost node has this effect"
             );
         }
         self.attempts.push(AttemptSummary::new(&self.job, attempt));
