@@ -13,6 +13,9 @@ use crate::selection::Selection;
 /// A copy of `FARLINK_LABEL`. Open MPI's `mpirun` exports only variables with this prefix to other nodes by default.
 pub const FORWARDED_LABEL_VARIABLE: &str = "OMPI_FARLINK_LABEL";
 
+/// The label of the failed start that a launch reports if the relays refuse it. No rank has it.
+pub const REFUSED_LAUNCH_LABEL: &str = "refused-launch";
+
 /// One start of every site's command.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Attempt {

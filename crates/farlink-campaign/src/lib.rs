@@ -19,7 +19,7 @@ mod peers;
 mod selection;
 mod status;
 
-pub use history::{Attempt, FORWARDED_LABEL_VARIABLE, History, Observations};
+pub use history::{Attempt, FORWARDED_LABEL_VARIABLE, History, Observations, REFUSED_LAUNCH_LABEL};
 pub use launcher::{
     Action, CommandExit, DEADLINE_SIGNAL_ID, FINAL_KILL_DELAY, Launcher, Listing, OBSERVED_SIGNAL_ID, Settings,
 };

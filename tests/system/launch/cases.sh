@@ -454,6 +454,19 @@ refused_launch_replaces_the_previous_success() {
   done
 }
 
+refused_launch_does_not_prevent_another_attempt() {
+  sed -e '1i failure_timeout = "77s"' -e '/^failure_timeout/d' job.toml > changed.toml
+  start_launch ocean -- sh -c '[ "$FARLINK_ATTEMPT" = 1 ] || exec ./finalize_ranks; until [ -e refused ]; do sleep 0.1; done; exit 1'
+  start_launch atmosphere -- sh -c '[ "$FARLINK_ATTEMPT" = 1 ] || exec ./finalize_ranks; sleep 600'
+  wait_for_output 'attempt 1 starts' cat ocean.log
+  expect_status 1 farlink launch --config changed.toml --site ocean --record other.campaign -- true
+  expect_output 'every relay of the site refuses this launch'
+  # The running launch reads the relays' reports several times meanwhile.
+  sleep 2
+  touch refused
+  expect_outcomes 0 '"outcome":"finished".*"attempt":2,'
+}
+
 bad_usage_is_refused() {
   expect_status 2 farlink launch --site ocean --record missing/record -- true
   expect_output 'choose another file with --record'

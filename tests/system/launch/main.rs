@@ -28,6 +28,7 @@ test_cases!(
     join_timeout_ends_a_launch_whose_only_relay_is_without_a_link,
     notices_pass_through_a_sibling_of_a_relay_without_a_link,
     refused_launch_replaces_the_previous_success,
+    refused_launch_does_not_prevent_another_attempt,
     bad_usage_is_refused,
     partial_files_and_unequal_intervals_never_mix_attempts,
     partial_files_without_a_discard_command_never_mix_attempts,

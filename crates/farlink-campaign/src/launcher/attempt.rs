@@ -12,7 +12,7 @@ use super::survivors::SurvivorMonitor;
 use super::{Action, CommandExit, DEADLINE_SIGNAL_ID, Launcher, OBSERVED_SIGNAL_ID, Phase};
 use crate::peers::{Peer, SILENCE_THRESHOLD};
 use crate::status::Report;
-use crate::{Attempt, Outcome, OutcomeKind};
+use crate::{Attempt, Outcome, OutcomeKind, REFUSED_LAUNCH_LABEL};
 
 /// After the command's exit, the longest wait for a relay's answer, whose run log has the cause.
 const CAUSE_TIMEOUT: Duration = Duration::from_secs(3);
@@ -188,7 +188,7 @@ impl AttemptState {
     /// Records whether a submission with `label`, which began at `start_time`, explains a failed join. It cancels
     /// nothing, because it may be unrelated to the campaign.
     pub fn check_submission_label(&mut self, start_time: Time, label: Option<&RunLabel>) {
-        if self.lacks_label(start_time, label) {
+        if self.lacks_label(start_time, label) && label.map(RunLabel::as_str) != Some(REFUSED_LAUNCH_LABEL) {
             let message = format!(
                 "ranks have tried to join with {} during attempt {}. Pass {LABEL_VARIABLE} on to every `farlink exec`, \
                  and give that no --label",

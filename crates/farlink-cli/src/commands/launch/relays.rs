@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::sync::mpsc::{self, Receiver, RecvTimeoutError, Sender};
 use std::time::Duration;
 
+use farlink_campaign::REFUSED_LAUNCH_LABEL;
 use farlink_config::{Job, Secret, format_duration};
 use farlink_net::OperatorClient;
 use farlink_proto::{CampaignRequest, CampaignView, ConnectError, Launch, Network, OperatorRequest};
@@ -98,7 +99,8 @@ impl RelayClients {
             Some([error, ..]) => {
                 let message =
                     format!("every relay of the site refuses this launch: {}", error.describe_error(&self.job));
-                let launch = Launch { id: rand::random(), submission: None, label: None, age: Duration::ZERO };
+                let label = Some(REFUSED_LAUNCH_LABEL.parse().expect("the label is short and printable"));
+                let launch = Launch { id: rand::random(), submission: None, label, age: Duration::ZERO };
                 let request =
                     OperatorRequest::ReportInvalidLaunch { status: format!("exit status: 1; {message}"), launch };
                 let client = OperatorClient::new(&self.job, &self.secret, REQUEST_TIMEOUT);
