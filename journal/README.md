@@ -239,6 +239,9 @@ Decisions:
 - [The sites of two campaigns were coupled](bug-crossed-campaigns.md)
 - [A late writer without a visible lock coupled two attempts](bug-late-writer-without-a-visible-lock.md)
 - [The partial files of two attempts formed one checkpoint](bug-partial-files-without-a-discard.md)
+- [A late writer coupled two attempts after a rollback](bug-late-writer-after-a-rollback.md)
+- [The skipped range grows with each failure](bug-skipped-range-grows.md)
+- [A refused launch stopped a running campaign](bug-refused-launch-stops-a-campaign.md)
 - [A short listing, or a supplied checkpoint, led to a discard](bug-short-listing-discards.md)
 - [The next launch deleted the final checkpoint after a silent rank](bug-discard-after-a-silent-rank.md)
 - [Chains of jobs ran without progress](bug-chain-without-progress.md)

@@ -27,7 +27,7 @@
 
 The first test of the eviction passed without the fix. The long silence had widened the window for leftovers, which hid the bug until the second attempt was made slower than that window.
 
-**Cost.** With invisible locks, a second failure between the first two new checkpoints costs one interval more. Each attempt makes one lock request for each rank, on a thread; that is not measured on a parallel file system.
+**Cost.** With invisible locks, a second failure between the first two new checkpoints costs one interval more, and [extends the skipped range](bug-skipped-range-grows.md), which can stop a campaign. Each attempt makes one lock request for each rank, on a thread; that is not measured on a parallel file system.
 
 **What stays open.** In each row, the harmless and the harmful execution give the same listings, locks and run logs.
 

@@ -28,7 +28,8 @@ Two kinds of evidence show a survivor. A declared silence covers a node whose lo
 The lock is on the secret file, because `exec` knows that path without a further variable, and needs no write access. The signal observers do not hold it, since they outlive a killed rank.
 Its cost with 15,360 ranks on a parallel file system is not measured.
 
-The rule costs one checkpoint interval if a second failure comes between the first two new checkpoints.
+The rule costs one checkpoint interval if a second failure comes between the first two new checkpoints. If that failure may leave a survivor too,
+[the range grows](bug-skipped-range-grows.md), without a bound.
 
 ## What failed
 
@@ -39,6 +40,9 @@ The first rule accepted a checkpoint after any earlier new one. A change of the 
 of two earlier attempts, one at each site, then wrote 15. That seemed to be the attempt's second checkpoint. Hence the count for each site, and a scripted test.
 With that count, one seed stopped for good: a site that had missed an attempt's start applied its old rule to that attempt's start checkpoint, and the other sites had already marked the earlier ones as unusable. Such a rule is now ignored.
 
+Open: with 1,000 seeds in place of 300, seed 839 of `irregular_campaign_with_late_writers_finishes_from_matching_checkpoints` stops with status 6, because a checkpoint counts as supplied although no user has supplied one.
+Nothing is lost or mixed. The cause is not traced.
+
 ## When the end of a lock proves nothing
 
 The absence of a lock first counted as the end of a rank. It [does so now only on evidence](bug-late-writer-without-a-visible-lock.md), and a new launch no longer ends the rule.
@@ -48,4 +52,4 @@ The absence of a lock first counted as the end of a rank. It [does so now only o
 A rank on a paused or cut-off node gets no SIGKILL, and may write one more checkpoint over that of a later attempt. So unless the ranks of a failed attempt have provably ended,
 `launch` warns, and no restart uses the first common checkpoint after the newest one of any site. The second one ends that rule, or a later one if every site has such ranks.
 [A successful attempt](bug-discard-after-a-silent-rank.md) is exempt, for the checkpoints that it wrote while no process of an earlier one was visible; the rule then applies to the next attempt.
-`launch` finds such processes by a lock on the `secret_file`, which each rank and its children inherit. A rollback ends the rule if no such lock remains.
+`launch` finds such processes by a lock on the `secret_file`, which each rank and its children inherit. [After a rollback](bug-late-writer-after-a-rollback.md), the rule applies only beyond the checkpoints that the user has removed.

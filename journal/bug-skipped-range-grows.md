@@ -1,0 +1,22 @@
+# The skipped range grows with each failure
+
+**Found by** an independent, model-run test of campaigns. It stays open.
+
+**Symptom.** Without a discard command, and with an interval of 10, attempts were killed after 15, 15 and then always 25 steps. They started from 0, 10, 10, 10, 10 and 10, and the campaign stopped with
+status 3 and 4. Before the rule for [partial files](bug-partial-files-without-a-discard.md), it finished. With a discard command and [a secret on each node](bug-late-writer-without-a-visible-lock.md), an attempt lost five checkpoints.
+The manual and the warning spoke of one checkpoint.
+
+**Cause.** Each failed attempt may have begun the checkpoint after its newest. The start stays, so the doubtful numbers add up: an attempt needs two checkpoints beyond the furthest that any earlier one has reached.
+That used to need a surviving rank in every attempt. In those two setups, every failure now does it.
+
+**Why the rule stays.** These bounds were rejected by argument:
+
+| Bound | Why it is unsafe |
+| --- | --- |
+| The discard command has removed the range | It removes files, not ranks. The survivor of each attempt can write its number at any later time |
+| A later attempt has completed 30, so it has rewritten 20 | A survivor can write 20 after that. Without a discard command, a listed 30 may be a leftover or the files of two attempts, and proves nothing about 20 |
+| One range for each attempt | Each attempt that extends the range adds the next number, so in this case the ranges have no gap |
+
+**Change.** The warning names both limits of the range and the remedy: a discard command, and a secret with locks between nodes. With both, the same kills cost no checkpoint. The manual and the changelog state the cost.
+
+**Test.** `known_issue_skipped_range_grows_until_the_campaign_stops`.
