@@ -25,12 +25,14 @@ pub struct OverloadAllowance<T> {
     max_duration: Duration,
     /// The end of the last delay that has renewed the allowance, and the allowance at that time.
     peak: Option<(T, Duration)>,
+    /// The last time that any relay has answered within `MIN_DELAY`.
+    timely_answer_time: Option<T>,
 }
 
 impl<T: Copy + Ord + Add<Duration, Output = T>> OverloadAllowance<T> {
     /// Creates the allowance of a process whose peers fail after a silence of `failure_timeout`.
     pub fn new(failure_timeout: Duration) -> Self {
-        Self { max_duration: failure_timeout / TIMEOUT_DIVISOR, peak: None }
+        Self { max_duration: failure_timeout / TIMEOUT_DIVISOR, peak: None, timely_answer_time: None }
     }
 
     /// Returns the limit of [`get_duration`](Self::get_duration).
@@ -45,6 +47,16 @@ impl<T: Copy + Ord + Add<Duration, Output = T>> OverloadAllowance<T> {
             (time, duration) = (time + HALF_LIFE, duration / 2);
         }
         if duration >= MIN_DELAY { duration } else { Duration::ZERO }
+    }
+
+    /// Records an answer of one of several relays, which are asked together. If another one has answered promptly
+    /// meanwhile, the delay is not this host's.
+    pub(crate) fn record_relay_answer(&mut self, now: T, delay: Duration) {
+        if delay < MIN_DELAY {
+            self.timely_answer_time = Some(now);
+        } else if self.timely_answer_time.is_none_or(|time| time + delay < now) {
+            self.record_delay(now, delay);
+        }
     }
 
     /// Records that a timer that was due, or an answer that was requested, `delay` ago has come at `now`.

@@ -30,3 +30,33 @@ fn ranks_of_a_slow_node_stop_replacing_their_connections() {
         });
     }
 }
+
+/// Pauses `relay` four times for 1.3 s, and then the rank with the forwarder for `duration`. Returns the bypasses.
+fn count_bypasses_after_late_answers(seed: u64, relay: &str, duration: &str) -> u64 {
+    let format_pause =
+        |second| format!(r#"{{ action = "pause", relay = {relay:?}, at = "{second}s", duration = "1300ms" }},"#);
+    let relay_pauses = [2, 6, 10, 14].map(format_pause).concat();
+    // Any rank of the node may run the forwarder, so each seed pauses both in separate runs.
+    let count_bypasses = |rank: u32| {
+        let text = format!(
+            r#"failure_timeout = "10m"
+            attachment = "shared"
+            site = [{{ name = "ocean", ranks = 4, ranks_per_node = 2 }}, {{ name = "atmosphere", ranks = 2 }}]
+            link = {{ rate = "100 Mbps" }}
+            workload = {{ exchanges = 25, bytes = "100 kB", pairs = 4, control_messages = 0, idle = "1s" }}
+            fault = [{relay_pauses} {{ action = "pause", rank = {rank}, at = "19s", duration = {duration:?} }}]"#
+        );
+        simulate_text(seed, &text).measurements.counters["rank.bypassed_forwarders"]
+    };
+    count_bypasses(2) + count_bypasses(3)
+}
+
+#[test]
+fn one_late_relay_does_not_delay_the_bypass_of_a_paused_forwarder() {
+    run_seeds(4, |seed| assert!(count_bypasses_after_late_answers(seed, "ocean-1", "3s") > 0, "seed {seed}"));
+}
+
+#[test]
+fn paused_forwarder_is_bypassed_after_one_overload_allowance() {
+    run_seeds(4, |seed| assert!(count_bypasses_after_late_answers(seed, "ocean", "11s") > 0, "seed {seed}"));
+}

@@ -342,7 +342,7 @@ impl Engine for ForwarderEngine {
             // The other direction may still be in TCP's backoff, and a channel that waits sends no further heartbeat.
             let trunk = &mut self.trunks[index];
             let request_time = trunk.dialer.silence.get_start_time().filter(|_| trunk.lane == Lane::Control);
-            request_time.into_iter().for_each(|time| self.overload.record_delay(now, now - time));
+            request_time.into_iter().for_each(|time| self.overload.record_relay_answer(now, now - time));
             trunk.dialer.record_input(&mut self.table, true);
             if !trunk.waiting_channels.is_empty() {
                 trunk.dialer.silence.record_request(now);

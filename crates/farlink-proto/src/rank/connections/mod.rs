@@ -451,7 +451,7 @@ impl RelayConnections {
             clock.observe_run_time(now, run_time);
         }
         let request_time = self.sessions[index].get_dialer(Lane::Control).silence.get_start_time();
-        request_time.into_iter().for_each(|time| self.overload.record_delay(now, now - time));
+        request_time.into_iter().for_each(|time| self.overload.record_relay_answer(now, now - time));
         let session = &mut self.sessions[index];
         let bulk = session.get_connection(Lane::Bulk);
         let is_bulk_stalled =

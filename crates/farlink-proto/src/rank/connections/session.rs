@@ -22,6 +22,8 @@ pub(super) const SUSPICION_TIMEOUT: Duration = Duration::from_millis(250);
 const CHECK_DELAY: Duration = Duration::from_millis(200);
 /// The connections are replaced when an answer is this late, or when the bulk connection is stalled for this long.
 const REPLACEMENT_TIMEOUT: Duration = Duration::from_millis(1500);
+/// A connection through a forwarder is replaced at least this long after the overload allowance.
+const BYPASS_MARGIN: Duration = Duration::from_millis(500);
 /// The time in which a new bulk connection gets a grant, and two statuses show that its frame has stalled too.
 const BLOCKAGE_MARGIN: Duration = Duration::from_millis(2500);
 /// More bytes than the hello and the first reports of a bulk connection.
@@ -230,6 +232,9 @@ impl RelaySession {
         };
         let [standby, replacement] = timeouts.map(|timeout| timeout.max(self.overload_allowance));
         let is_direct = !self.dialers[Lane::Control as usize].uses_forwarder;
+        // The bypass of a paused forwarder must come first, or the new connection would wait for that forwarder again.
+        let replacement =
+            if is_direct { replacement } else { replacement.max(self.overload_allowance + BYPASS_MARGIN) };
         SilenceTimeouts { standby: is_direct.then_some(standby), replacement: Some(replacement) }
     }
 
