@@ -11,7 +11,7 @@ const TIMEOUT_DIVISOR: u32 = 64;
 /// Shorter delays are usual on a healthy host.
 const MIN_DELAY: Duration = Duration::from_millis(50);
 /// The allowance is this multiple of a recent delay. A handshake takes several answers, and some are far later than the mean.
-pub(crate) const DELAY_FACTOR: u32 = 8;
+const DELAY_FACTOR: u32 = 8;
 /// One delay raises the allowance to at most `GROWTH_FACTOR` times its value and `GROWTH_STEP`. So one pause or cut of any
 /// length, which shows no overload, does not slow the recovery from the next fault.
 const GROWTH_FACTOR: u32 = 4;

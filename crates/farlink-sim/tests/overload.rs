@@ -60,3 +60,25 @@ fn one_late_relay_does_not_delay_the_bypass_of_a_paused_forwarder() {
 fn paused_forwarder_is_bypassed_after_one_overload_allowance() {
     run_seeds(4, |seed| assert!(count_bypasses_after_late_answers(seed, "ocean", "11s") > 0, "seed {seed}"));
 }
+
+/// The gap lies between two of TCP's retransmissions, so only a new connection can use it.
+#[test]
+fn rank_with_late_timers_finds_the_gap_between_two_cuts() {
+    let format_pause = |second| format!(r#"{{ action = "pause", rank = 1, at = "{second}s", duration = "1300ms" }},"#);
+    let pauses = [1, 5, 9].map(format_pause).concat();
+    for attachment in ["direct", "shared"] {
+        let text = format!(
+            r#"failure_timeout = "10m"
+            attachment = {attachment:?}
+            site = [{{ name = "ocean", ranks = 2 }}, {{ name = "atmosphere", ranks = 2 }}]
+            link = {{ rate = "200 Mbps" }}
+            workload = {{ exchanges = 30, bytes = "10 kB", pairs = 4, control_messages = 4, idle = "1s" }}
+            fault = [
+                {pauses}
+                {{ action = "cut_lan", node = 1, at = "14s", duration = "4500ms" }},
+                {{ action = "cut_lan", node = 1, at = "20s", duration = "599900ms" }},
+            ]"#
+        );
+        run_seeds(2, |seed| assert_eq!(simulate_text(seed, &text).measurements.exchanges.len(), 30));
+    }
+}

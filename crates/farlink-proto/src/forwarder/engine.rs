@@ -9,7 +9,6 @@ use super::batching::is_delayable;
 use super::{ChannelMessage, SHARED_MARKER, decode_channel_message, encode_channel_message};
 use crate::connection::{ConnectionTable, Dialer, SilenceTimeouts};
 use crate::load::{LONG_ANSWER_TIMEOUT, compute_batch_delay, compute_load_allowance, is_recovery_urgent};
-use crate::overload::{DELAY_FACTOR, OverloadAllowance};
 use crate::wire::handshake::{Client, Hello};
 use crate::wire::hop::{is_heartbeat, is_pushed_status};
 use crate::{Action, CloseReason, ConnectError, ConnectionId, Engine, Frame, Lane, Network, Time};
@@ -70,7 +69,6 @@ pub struct ForwarderEngine {
     trunks: Vec<Trunk>,
     /// [`SILENCE_TIMEOUT`], or more if there is time to wait.
     silence_timeout: Duration,
-    overload: OverloadAllowance<Time>,
     batch_delay: Duration,
     next_timeout: Option<Time>,
     next_notice_time: Option<Time>,
@@ -109,7 +107,6 @@ impl ForwarderEngine {
             table: ConnectionTable::default(),
             trunks: trunks.collect(),
             silence_timeout,
-            overload: OverloadAllowance::new(job.failure_timeout),
             batch_delay: compute_batch_delay(job, site),
             next_timeout: None,
             next_notice_time: None,
@@ -119,10 +116,6 @@ impl ForwarderEngine {
     /// Returns whether any rank is connected through this forwarder.
     pub fn has_channels(&self) -> bool {
         self.trunks.iter().any(|trunk| !trunk.channels.is_empty())
-    }
-
-    fn get_silence_timeout(&self, now: Time) -> Duration {
-        self.silence_timeout.max(self.overload.get_duration(now))
     }
 
     fn get_role(&self, connection: ConnectionId) -> Option<Role> {
@@ -163,14 +156,12 @@ impl ForwarderEngine {
 
     /// Dials the trunk if a channel needs it, or else sends the hellos that have waited for it.
     fn open_channels(&mut self, now: Time, index: usize) {
-        let silence_timeout = self.get_silence_timeout(now);
-        let dial_interval = DIAL_INTERVAL.max(self.overload.get_duration(now) / DELAY_FACTOR);
         let trunk = &mut self.trunks[index];
         let Some(connection) = trunk.dialer.established else {
             if trunk.channels.is_empty() {
                 return trunk.dialer.reset_dialer(&mut self.table);
             }
-            let dial_time = trunk.dialer.run_timers(now, &mut self.table, Role::Trunk(index), dial_interval);
+            let dial_time = trunk.dialer.run_timers(now, &mut self.table, Role::Trunk(index), DIAL_INTERVAL);
             return self.schedule_timeout(dial_time);
         };
         let take_hello = |id: &ConnectionId| Some((id.0, trunk.channels.get_mut(id)?.hello.take()?));
@@ -179,9 +170,9 @@ impl ForwarderEngine {
             self.table.send_frame(connection, Frame { hop_sequence: id, ..hello });
             trunk.dialer.silence.record_request(now);
         }
-        let standby = (trunk.lane == Lane::Control).then_some(silence_timeout);
+        let standby = (trunk.lane == Lane::Control).then_some(self.silence_timeout);
         trunk.dialer.check_silence(now, &mut self.table, SilenceTimeouts { standby, replacement: None });
-        let dial_time = trunk.dialer.run_timers(now, &mut self.table, Role::Trunk(index), dial_interval);
+        let dial_time = trunk.dialer.run_timers(now, &mut self.table, Role::Trunk(index), DIAL_INTERVAL);
         self.schedule_timeout(dial_time);
     }
 
@@ -265,12 +256,12 @@ impl ForwarderEngine {
 
     fn close_channel(&mut self, now: Time, index: usize, channel: ConnectionId) {
         self.flush_batch(now, index);
-        let (silence_timeout, trunk) = (self.get_silence_timeout(now), &mut self.trunks[index]);
+        let trunk = &mut self.trunks[index];
         trunk.channels.remove(&channel);
         trunk.has_lost_channel = true;
         trunk.waiting_channels.remove(&channel);
         match trunk.dialer.established {
-            Some(_) if trunk.dialer.silence.has_lasted(now, silence_timeout) => self.reset_trunk(now, index),
+            Some(_) if trunk.dialer.silence.has_lasted(now, self.silence_timeout) => self.reset_trunk(now, index),
             Some(connection) => {
                 _ = self.table.send_frame(connection, encode_channel_message(&ChannelMessage::Close(channel.0)))
             }
@@ -341,8 +332,6 @@ impl Engine for ForwarderEngine {
         {
             // The other direction may still be in TCP's backoff, and a channel that waits sends no further heartbeat.
             let trunk = &mut self.trunks[index];
-            let request_time = trunk.dialer.silence.get_start_time().filter(|_| trunk.lane == Lane::Control);
-            request_time.into_iter().for_each(|time| self.overload.record_relay_answer(now, now - time));
             trunk.dialer.record_input(&mut self.table, true);
             if !trunk.waiting_channels.is_empty() {
                 trunk.dialer.silence.record_request(now);
@@ -388,7 +377,7 @@ impl Engine for ForwarderEngine {
     }
 
     fn handle_timeout(&mut self, now: Time) {
-        self.next_timeout.take().into_iter().for_each(|time| self.overload.record_delay(now, now - time));
+        self.next_timeout = None;
         let is_notice_due = self.next_notice_time.take_if(|time| *time <= now).is_some();
         self.schedule_timeout(self.next_notice_time);
         for index in 0..self.trunks.len() {

@@ -270,7 +270,7 @@ impl RelayConnections {
         self.overload.record_delay(now, delay);
     }
 
-    /// Returns the least time that this rank waits for an answer before it dials. Near a declared failure, that is zero.
+    /// Returns the least time that this rank waits for an answer before it gives up a path. Near a declared failure, that is zero.
     fn get_overload_allowance(&self, now: Time) -> Duration {
         let half_timeout = self.identity.job.failure_timeout / 2;
         let has_recent_status = self.sessions.iter().any(|session| now - session.status_time < half_timeout);

@@ -7,7 +7,6 @@ use super::forwarding::Forwarding;
 use super::grants::Grants;
 use super::subset::Selection;
 use crate::connection::{ConnectionTable, Dialer, SilenceTimeouts};
-use crate::overload::DELAY_FACTOR;
 use crate::time::{PeerClock, Timestamp};
 use crate::wire::INITIAL_BYTE_COUNT;
 use crate::wire::hop::{ByteCounts, RANK_HEARTBEAT_INTERVAL, Status};
@@ -83,7 +82,7 @@ pub(super) struct RelaySession {
     dial_interval: Duration,
     /// Multiplies that interval for a control connection that bypasses the forwarder, or has none.
     dial_backoff: u32,
-    /// The least value of each timeout that leads to a dial.
+    /// The least value of each timeout that closes a connection. Standby dials ignore it: they find the gap between two cuts.
     pub overload_allowance: Duration,
     /// The arrival of the last status. It outlives the connections.
     pub status_time: Time,
@@ -225,12 +224,11 @@ impl RelaySession {
     }
 
     fn get_silence_timeouts(&self, is_recovering: bool) -> SilenceTimeouts {
-        let timeouts = if is_recovering {
-            [SUSPICION_TIMEOUT, RESUMED_ANSWER_TIMEOUT]
+        let (standby, replacement) = if is_recovering {
+            (SUSPICION_TIMEOUT, RESUMED_ANSWER_TIMEOUT.max(self.overload_allowance))
         } else {
-            [STANDBY_TIMEOUT, self.get_replacement_timeout()]
+            (STANDBY_TIMEOUT, self.get_replacement_timeout())
         };
-        let [standby, replacement] = timeouts.map(|timeout| timeout.max(self.overload_allowance));
         let is_direct = !self.dialers[Lane::Control as usize].uses_forwarder;
         // The bypass of a paused forwarder must come first, or the new connection would wait for that forwarder again.
         let replacement =
@@ -317,12 +315,10 @@ impl RelaySession {
         is_recovering: bool,
     ) -> Option<Time> {
         self.selection.as_ref()?;
-        let (relay_index, interval) =
-            (self.relay_index, self.dial_interval.max(self.overload_allowance / DELAY_FACTOR));
+        let (relay_index, interval) = (self.relay_index, self.dial_interval);
         let timeouts = self.get_silence_timeouts(is_recovering);
         let [control, bulk] = &mut self.dialers;
-        let control_interval =
-            if control.uses_forwarder { interval } else { interval.max(self.dial_interval * self.dial_backoff) };
+        let control_interval = if control.uses_forwarder { interval } else { interval * self.dial_backoff };
         let control_time =
             control.run_timers(now, table, ConnectionRole { relay_index, lane: Lane::Control }, control_interval);
         let bulk_time = control
