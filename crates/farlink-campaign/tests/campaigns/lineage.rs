@@ -297,6 +297,21 @@ fn failure_before_a_rollback_leaves_the_repeated_checkpoints_usable() {
     assert_eq!(world.list_start_checkpoints(), [0, 35, 10, 20]);
 }
 
+/// The campaign should progress, because every attempt from the third on completes two checkpoints. But each of those may
+/// have files of an earlier attempt.
+#[test]
+fn known_issue_skipped_range_grows_until_the_campaign_stops() {
+    let mut world = World::start_campaign(9, |_| {});
+    world.kill_ranks(0);
+    for (run, step) in [(1, 14), (2, 19), (3, 19), (4, 19), (5, 19)] {
+        world.run_until(|world| world.runs.get(run).is_some_and(|run| run.step == step));
+        world.kill_ranks(0);
+    }
+    world.expect_outcome(SiteFailed { site: 0 }, "--max-repeated-failures (3)");
+    assert_eq!(world.list_start_checkpoints(), [0, 5, 5, 5, 5, 5]);
+    assert_eq!(world.sites[0].record.list_skipped_ranges(), [(5, 15)]);
+}
+
 /// Attempt 3 should start from 5. The first site's ranks begin checkpoint 15 before 10 is complete at any site, and the
 /// listings are the same as if they had not.
 #[test]

@@ -144,6 +144,35 @@ fn late_writer_from_before_a_rollback_costs_only_its_own_checkpoint() {
     assert!(world.sites.iter().all(|site| site.record.list_skipped_ranges().is_empty()));
 }
 
+/// The second attempt after the rollback should start from 35. The record has dropped the late writer at the start from 50.
+#[test]
+fn known_issue_late_writer_that_a_restart_has_passed_is_read_after_a_rollback() {
+    let mut world = World::start_campaign(39, |world| {
+        world.use_several_files();
+        world.sites[0].settings.max_attempts = 3;
+    });
+    world.pause_rank(0, Time(u64::MAX), true);
+    for (run, step) in [(1, 54), (2, 54)] {
+        world.run_until(|world| world.runs.get(run).is_some_and(|run| run.step == step));
+        world.kill_ranks(0);
+    }
+    world.expect_outcome(SiteFailed { site: 0 }, "--max-attempts (3)");
+    roll_back_campaign(&mut world);
+    assert_eq!(restart_after_late_write(&mut world), (40, false));
+}
+
+/// The second attempt after the rollback should start from 35. No record or listing shows that the first attempt passed 15.
+#[test]
+fn known_issue_late_writer_beyond_every_record_is_read_after_a_rollback() {
+    let mut world = World::start_campaign(19, World::use_several_files);
+    world.processes.iter_mut().for_each(|process| process.launcher = None);
+    world.run_until(|world| world.runs[0].step == 39);
+    world.pause_rank(0, Time(u64::MAX), true);
+    world.run_until(|world| !world.processes.iter().any(|process| process.is_active()));
+    roll_back_campaign(&mut world);
+    assert_eq!(restart_after_late_write(&mut world), (40, false));
+}
+
 /// The third launch should start from 55. The launchers observe the same as if the silent node had died, and a model with
 /// one checkpoint in each allocation must then progress.
 #[test]
