@@ -191,3 +191,15 @@ when it had 253,000 half-open connections from its site, and 2,000 dials to rela
 
 The second run left out that machine and three more. It took the ranks through the join, [seven exchanges](where-the-time-goes.md#at-full-size-with-the-bounded-failure-detector), a gateway's power loss, a cut within the large site, and finalize.
 The records of 16 of its machines were not retrieved. The 15,232 ranks of the others verified every byte, and exited with 0.
+
+### After the changes
+
+At commit `84f1dab3`, on 250 other machines. [The table](where-the-time-goes.md#at-full-size-after-the-changes) has the exchanges. Each row is one run.
+
+| Event | Outcome |
+| --- | --- |
+| The hypervisor withholds about 70% of a machine with 128 ranks | It keeps about 8,000 sockets and dials 50 to 110 times a second. The exchange takes 33 s. The earlier commit, in the next run, collapses on that machine |
+| A gateway's power loss, a cut within the large site, and finalize | Every byte verified. All 17,152 ranks whose records were retrieved exited with 0 |
+| A machine with 128 ranks is destroyed in an exchange, with `failure_timeout = "30s"` | Both sites named one of its ranks. The small site's ranks exited 33 to 38 s later, and the large one's 36 to 45 s later. The time of the error itself was not recorded |
+
+In the last run, one rank ended with SIGSEGV instead of status 1, during its site's abort and after the harness's key-value server had gone. No core was kept, so it is unknown whether Farlink or MPICH crashed.

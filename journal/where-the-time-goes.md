@@ -120,7 +120,7 @@ The join took 17.3, 17.5 and 17.8 s from the launch, of which 8.7 s passed befor
 | 1 | 6.1, 7.9, 10.8 | 1.3–1.9 | 46, 322 | 302, 3,268 | 47, 168 | The slow pair |
 | 2 | 7.2, 9.2, 21.1 | 2.6–3.6 | 41, 298 | 262, 5,241 | 42, 148 | The peers of one machine with about 30% withheld; the slow pair took 16.0 |
 | 3 | 6.7, 8.7, 14.9 | 1.9–2.6 | 40, 200 | 258, 4,490 | 41, 130 | The slow pair |
-| 4, a gateway is cut off and loses power within its first 2 s | 7.2, 9.2, 25.3 | 3.2–4.4 | 41, 188 | 266, 4,620 | 42, 122 | The slow pair |
+| 4, a gateway is cut off and loses power within its first 3 s | 7.2, 9.2, 25.3 | 3.2–4.4 | 41, 188 | 266, 4,620 | 42, 122 | The slow pair |
 | 5, without that gateway | 6.6, 8.4, 28.2 | 3.5–4.9 | 46, 343 | 300, 4,183 | 46, 154 | The slow pair |
 | 6, a third of the large site is cut from the rest for 10 s | 6.2, 8.2, 13.6 | 1.7–2.3 | 49, 323 | 295, 3,843 | 48, 149 | The slow pair |
 | 7 | 6.2, 8.3, 13.8 | 1.7–2.4 | 48, 250 | 267, 3,896 | 47, 133 | The slow pair |
@@ -143,3 +143,50 @@ Up to the 90%, the compute machines waited for the gateways, which forwarded 38 
 
 At the brief's size, 480 + 480 ranks had 15 + 15 compute machines, 8 + 8 gateways and a link of 10 Gbps. The gateways again were the limit, with 14 Gbps in both directions together.
 Six exchanges of 3 GB each way took 3.5 to 4.1 s, or 1.4 to 1.7 × the link's floor, with a tail of 2 to 9%. The p99 was 133 to 202 ms with 64 bytes and 931 to 1,849 ms with up to 8 KiB, beside an own delay of 170 to 439 ms.
+
+## At full size, after the changes
+
+That table led to [control messages on the control lane](control-queues.md), to [the changes against the long tail](long-tail.md) and to [an allowance for slow hosts](bug-collapse-of-a-slow-host.md).
+*After* is commit `84f1dab3`, and *before* is `9f049e24`. They alternated on a new set of machines, with 32 + 32 gateways and a new seed for each pair of runs. These runs show the changes together; their own files have each one's gain.
+Two later fixes of the allowance, and one of the inline budget, have not run at this size.
+
+**The limit is 6.6 s**: 43 GB at the 52 Gbps that bare TCP sustained just before the first run. Every rank that finished an exchange verified all of its bytes.
+
+| Run | Exchange | Completed: 50%, 90%, all (s) | ÷ the limit | 64 B: median, p99 (ms) | Up to 8 KiB | Own delay | The last one |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 1, after | 1 | 7.2, 7.8, 8.4 | 1.27 | 50, 212 | 51, 484 | 54, 160 | A pair of 293 MB, with about 45% and 55% withheld at its ends |
+| | 2 | 8.0, 8.2, 9.7 | 1.47 | 45, 256 | 46, 383 | 49, 187 | 257 MB, and 23% withheld |
+| | 3 | 7.9, 8.1, 11.2 | 1.70 | 46, 272 | 48, 427 | 50, 153 | 280 MB, and 63% withheld |
+| 1, before | 1 | 6.7, 8.2, 12.9 | 1.96 | 47, 240 | 232, 3,379 | 50, 136 | 226 MB, on a machine whose sockets doubled |
+| | 2 | 7.3, 9.1, 10.6 | 1.60 | 44, 245 | 220, 4,284 | 47, 134 | 300 MB, and about 20% withheld |
+| | 3 | 7.8, 9.4, 12.2 | 1.84 | 43, 200 | 207, 4,482 | 46, 124 | 231 MB, and 54% withheld |
+| 2, after ¹ | 1 | 7.0, 7.3, **33.1** | 5.0 | 49, 287 | 50, 1,420 | 55, 184 | 203 MB, on a machine with 70% withheld and at most 8,100 sockets. The others took 8.3 s |
+| 2, before | 1 | **Not within 100 s** | | | | | That machine, with 25,500 sockets and 1,300 connection attempts a second |
+| 3, after ² | 1 | 6.7, 6.9, 8.8 | 1.33 | 52, 322 | 54, 737 | 59, 201 | The peers of a machine with two thirds withheld |
+| | 2 | 7.0, 7.2, 7.9 | 1.20 | 52, 254 | 53, 303 | 59, 182 | 261 MB |
+| | 3, a gateway is cut off and loses power within its first 3 s | 7.1, 7.3, 7.9 | 1.19 | 50, 229 | 52, 318 | 57, 170 | The peers of that machine |
+| | 4, a third of the large site is cut from the rest for 10 s | 7.3, 7.5, 8.1 | 1.23 | 51, 331 | 52, 463 | 57, 180 | An ordinary pair |
+| | 5 | 7.3, 7.4, 7.7 | 1.16 | 49, 222 | 49, 270 | 55, 149 | An ordinary pair |
+| 3, before ² | 1 | 6.5, 8.0, 9.0 | 1.37 | 45, 268 | 255, 2,933 | 46, 153 | 274 MB, and 50% withheld |
+| | 2 | 7.5, 8.4, 23.2 | 3.5 | 43, 348 | 281, 3,585 | 44, 142 | A machine with about 50% withheld, whose sockets quadrupled |
+| | 3 | **Not within 25 s** | | | | | Not examined |
+
+¹ Its second exchange was stopped with the run, after 12 s. ² Without the two slowest compute machines of the earlier runs. One machine's records were not retrieved.
+
+| After the changes: processors until the 90% (%) | Computing | Kernel, with sending | Disk or waiting | Withheld | Packets a second from each |
+| --- | --- | --- | --- | --- | --- |
+| Compute machines | 9–11 | 21–26 | 59–68 | 2–7 | |
+| Gateways | 11–12 | 46–50 | 34–37 | 4–7 | 11,300–13,900 |
+
+Posting took at most 0.05, 0.18 and 0.83 s. The join took 19 to 33 s after the changes and 20 to 29 s before, of which 8 to 15 s precede Farlink's part. Finalize took 5.7 s, in one run.
+
+Up to the 90%, the gateways now forward 44 to 51 Gbps, instead of 38 to 44. Half of the machines finish slightly later than before, because the busiest pairs go first, and 90% finish within 1.04 to 1.24 × the limit.
+
+| Aim | Result | What stands in the way |
+| --- | --- | --- |
+| The exchange within 1.25 × bare TCP | Met in four of nine exchanges; the median is 1.27 | Slow compute machines. The five misses each ended with one that had 23 to 70% withheld. A pair's data can only pass its own two machines. The one with 70% withheld received about 900 MB for 520 MB of payload, probably as resends |
+| 1.4 with a gateway's loss | Met: 1.19, in one exchange | |
+| Control p99 within twice the machines' own, 64 bytes | Met: 1.3 to 1.8 × | |
+| The same, up to 8 KiB | Met in three of nine; 1.7 to 3.7 ×, and 7.7 beside the slowest machine. Before, it was 19 to 36 × | The median equals the machines' own. The first exchange of each run is its worst. The slowest 1% were not traced on these machines |
+
+**Wrong guess:** that the waits for a processor, which dominate on one machine, would dominate here too. Messages of 64 bytes were already within twice the machines' own delay, and no earlier run at this size had sent longer ones.
