@@ -67,3 +67,18 @@ fn small_fields_of_many_ranks_do_not_overflow_the_control_lane() {
         assert_eq!((counters["relay.dropped_frames"], counters["rank.resent_bytes"]), (0, 0), "seed {seed}");
     });
 }
+
+/// The stream of 2.5 MB/s is within the inline budget. The pair's control window carries half of it at a round trip of
+/// 200 ms, and a twentieth after the round trip has risen to that value.
+#[test]
+fn stream_beyond_the_control_window_of_its_pair_takes_the_bulk_lane() {
+    let workload = r#"bytes = "1 GB", pairs = 1, control_messages = 2500, control_bytes = "8 KiB""#;
+    let long_round_trip = r#"link = { rate = "1 Gbps", round_trip = "200ms" }"#;
+    let rising_round_trip = r#"link.rate = "1 Gbps"
+        fault = [{ action = "delay", delay = "100ms", exchange = 1, progress = 0.2 }]"#;
+    for settings in [long_round_trip, rising_round_trip] {
+        run_seeds(2, |seed| {
+            expect_latency(&simulate_exchange(seed, 1, settings, workload), 90, Duration::from_secs(1))
+        });
+    }
+}

@@ -139,6 +139,7 @@ mod tests {
             pipeline: Some(Box::new(pipeline)),
             priority: None,
             is_inline: false,
+            inline_backlog: 0,
             is_envelope_acknowledged: false,
             is_deferred: false,
             is_matched: false,

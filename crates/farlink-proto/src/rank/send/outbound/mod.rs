@@ -39,6 +39,9 @@ use crate::{SequenceMap, Time};
 /// Behind a longer backlog, a small non-blocking send is not copied. Copies of a flood would cost more processor time
 /// than its transmission.
 const MAX_COPYING_BACKLOG: u64 = 1 << 20;
+/// While this many inline bytes await their first transmission, payloads above `ALWAYS_INLINE_LENGTH` take the bulk lane.
+/// The inline budget can exceed the throughput of a pair's control window, whose minimum is this length per round trip.
+const MAX_INLINE_BACKLOG: u64 = 32 << 10;
 /// The charge against a frame's capacity for the metadata of one segment.
 pub(crate) const SEGMENT_OVERHEAD: u64 = 16;
 const MAX_SEGMENT_COUNT: usize = 512;
@@ -63,6 +66,8 @@ struct Message {
     priority: Option<Priority>,
     /// Whether the data travels with the envelope on the control lane.
     is_inline: bool,
+    /// Its part of [`Outbound::inline_backlog`].
+    inline_backlog: u64,
     is_envelope_acknowledged: bool,
     is_deferred: bool,
     is_matched: bool,
@@ -130,6 +135,8 @@ pub(crate) struct Outbound {
     acknowledged_end: u64,
     bulk_queue: BulkQueue,
     backlog: u64,
+    /// The bytes of the inline payloads above `ALWAYS_INLINE_LENGTH` that await their first transmission.
+    inline_backlog: u64,
     postponed_copies: PostponedCopies,
     unacknowledged_envelope_count: usize,
     /// The number of messages with a pipeline.
@@ -153,6 +160,7 @@ impl Outbound {
             acknowledged_end: INITIAL_SEQUENCE,
             bulk_queue: BulkQueue::default(),
             backlog: 0,
+            inline_backlog: 0,
             postponed_copies: PostponedCopies::default(),
             unacknowledged_envelope_count: 0,
             compressible_count: 0,
@@ -207,7 +215,10 @@ impl Outbound {
         // An empty message has no chunk that could take its envelope along.
         let prefers_bulk = (length > 0 && self.overtaker.is_flooding(sequence, progress))
             || (length > ALWAYS_INLINE_LENGTH && (self.is_behind_backlog(sequence) || (has_queue && !is_short)));
-        let is_inline = (is_overtaking || !prefers_bulk) && try_inline();
+        let has_inline_capacity = length <= ALWAYS_INLINE_LENGTH || self.inline_backlog < MAX_INLINE_BACKLOG;
+        let is_inline = (is_overtaking || !prefers_bulk) && has_inline_capacity && try_inline();
+        let inline_backlog = if is_inline && length > ALWAYS_INLINE_LENGTH { length } else { 0 };
+        self.inline_backlog += inline_backlog;
         let is_candidate = resources.encoder.is_enabled && !is_inline && !self.receiver_load.is_slow(now);
         let pipeline = match &send {
             NewSend::Posted(_, request) if is_candidate => self.history.add_message(now, resources, sequence, request),
@@ -226,6 +237,7 @@ impl Outbound {
             charge,
             priority,
             is_inline,
+            inline_backlog,
             is_envelope_acknowledged: false,
             is_deferred: false,
             is_matched: false,
@@ -370,6 +382,7 @@ impl Outbound {
     pub fn remove_message(&mut self, resources: &mut PairResources, sequence: u64, result: Result<(), Error>) {
         let Some(message) = self.messages.remove(&sequence) else { return };
         self.backlog -= message.get_backlog();
+        self.inline_backlog -= message.inline_backlog;
         self.bulk_queue.remove_message(sequence, message.length);
         self.envelope_queue.remove(&message.get_queue_key());
         self.unacknowledged_envelope_count -= usize::from(!message.is_envelope_acknowledged);
@@ -557,6 +570,7 @@ impl Outbound {
         encoded: Option<EncodedChunk>,
     ) {
         let message = self.messages.get_mut(&sequence).expect("a segment_range belongs to an outstanding message");
+        self.inline_backlog -= std::mem::take(&mut message.inline_backlog);
         batch.segment_ranges.push((sequence, range.clone()));
         if range.is_empty() {
             return batch.push_segment(message.create_segment(sequence, None));
