@@ -75,6 +75,7 @@ Bugs:
 
 - [A control message above 128 bytes, or in a burst, waited for a whole exchange](bug-control-message-behind-fields.md)
 - [Control messages of up to 8 KiB leave the queues of bulk data](control-queues.md)
+- [A stream of inline payloads exceeded its pair's control window](bug-inline-backlog.md)
 - [A wildcard receive stopped site-local traffic for a whole outage](bug-wildcard-waits-for-overtaken-messages.md)
 - [A failed scope waited for a whole outage](bug-scope-waits-for-matched-receive.md)
 - [A blocking probe slept forever after a matched message had used the last credit](bug-probe-sleeps-at-last-credit.md)
