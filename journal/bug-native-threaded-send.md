@@ -8,7 +8,9 @@ the request to the free list, and a later send follows a null pointer there. The
 Without Farlink, a loop of `MPI_Isend` and `MPI_Test` beside a thread that calls `MPI_Iprobe` passed twice for 15 s. With a timer signal that stalls the probing threads for 3 µs in every 40 µs, as a preemption would, it crashed in 2 of 2 runs,
 at the same instruction of `mca_pml_cm.so`, also called from `MPI_Isend`.
 
-**Fix.** No legal send avoids the race, so the native defect `threaded_send` replaces [`threaded_bsend`](bug-native-threaded-bsend.md): under that transport alone, a program has one thread, and its buffered sends are back.
+That program was not kept. An independent, model-run check found the race in the library's source and machine code, but its own program did not crash in eight runs.
+
+**Fix.** The native defect `threaded_send` replaces [`threaded_bsend`](bug-native-threaded-bsend.md): under that transport alone, a program has one thread, and its buffered sends are back.
 That concerns 78 of CI's 250 programs, which the six other libraries and transports still run with threads. No system test runs concurrent threads under that transport.
 
-**Cost.** Nothing tests concurrent threads under `cm` any more. A program whose threads call MPI at once can crash there, with or without Farlink.
+**Cost.** Nothing tests concurrent threads under `cm` any more. A program whose threads call MPI at once can crash there. The native channel uses `MPI_Isend`, so Farlink may expose a program that natively has only blocking sends; that was not tested.

@@ -189,4 +189,13 @@ Up to the 90%, the gateways now forward 44 to 51 Gbps, instead of 38 to 44. Half
 | Control p99 within twice the machines' own, 64 bytes | Met: 1.3 to 1.8 × | |
 | The same, up to 8 KiB | Met in three of nine; 1.7 to 3.7 ×, and 7.7 beside the slowest machine. Before, it was 19 to 36 × | The median equals the machines' own. The first exchange of each run is its worst. The slowest 1% were not traced on these machines |
 
+At the brief's size, the two commits alternated too, with three runs of three exchanges each. One slow machine's records were not retrieved.
+
+| 480 + 480 ranks, 8 + 8 gateways, 10 Gbps | Exchange (s) | 64 B: median, p99 (ms) | Up to 8 KiB | Own delay |
+| --- | --- | --- | --- | --- |
+| Before | 3.0–4.0 | 48–62, 96–236 | 181–282, 1,019–1,722 | 51–58, 106–249 |
+| After | 3.1–3.8 | 48–66, 111–207 | 50–66, 111–247 | 52–61, 133–243 |
+
+There control messages of every size are within 1.2 × the machines' own p99. The gateways limit the exchange, which did not change.
+
 **Wrong guess:** that the waits for a processor, which dominate on one machine, would dominate here too. Messages of 64 bytes were already within twice the machines' own delay, and no earlier run at this size had sent longer ones.
