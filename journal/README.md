@@ -51,7 +51,10 @@ Decisions:
 - [A relay's processor time for each byte](forwarding-cost.md)
 - [Long frames, and what limits 100 Gbps on one machine](long-frames.md)
 - [The cost of each byte on AMD processors, and the state of each target](cost-of-each-byte.md)
+- [What a relay spends on each heartbeat](relay-fixed-costs.md)
+- [Shared memory between a rank and its forwarder](forwarder-arena.md)
 - [Where the time goes](where-the-time-goes.md)
+- [The aims for speed on one machine](speed-aims.md)
 
 Bugs:
 
