@@ -53,3 +53,6 @@ A rank on a paused or cut-off node gets no SIGKILL, and may write one more check
 `launch` warns, and no restart uses the first common checkpoint after the newest one of any site. The second one ends that rule, or a later one if every site has such ranks.
 [A successful attempt](bug-discard-after-a-silent-rank.md) is exempt, for the checkpoints that it wrote while no process of an earlier one was visible; the rule then applies to the next attempt.
 `launch` finds such processes by a lock on the `secret_file`, which each rank and its children inherit. [After a rollback](bug-late-writer-after-a-rollback.md), the rule applies only beyond the checkpoints that the user has removed.
+
+Open, from an independent, model-run test of campaigns: after a rollback, the late writer's checkpoint counts as the new attempt's newest one, so the next failure skips every checkpoint up to it (4 of 4 runs).
+Leaving its range out of `newest_checkpoint` would assume an unchanged interval, and was not tried.

@@ -33,6 +33,18 @@ Each exchange ÷ the link floor, and the control messages' median and p99 in ms.
 - The slowest exchange of `40-gbps` takes 1.40 to 1.44 instead of 1.31 to 1.37, and its p99 is 3 ms higher.
 - `small-fields` takes about 2% longer than in the two better runs before. The relays' [LAN threads](processor-waits.md#at-full-size) are the suspect.
 
+## Through MPI
+
+`9f049e24` and `16dc0b26`, which has every change, then alternated with `--mode mpi --exchanges 2` on a Zen 3. Every message verified. The script that read the reports failed, so only each run's second exchange is known, and no control latency.
+
+| Case | Before (s) | After (s) |
+| --- | --- | --- |
+| `coupled`, mixed | 2.49, 2.50, 2.49 | 2.48, 2.48, 2.48 |
+| `small-fields` | 2.60, 2.55, 2.54 | 2.63, 2.57, 2.57 |
+| `kilometer` | 7.02, 6.50, 5.90 | 6.89, 5.94, 5.99 |
+
+The floors are about 2.45 s. So the changes leave these exchanges as they were, except that `small-fields` is about 1% slower.
+
 ## Where the time of `kilometer` goes
 
 The limit is [2.45 s](where-the-time-goes.md#on-one-machine-before-choosing-what-to-speed-up). Times are each run's slowest later exchange.
