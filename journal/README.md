@@ -659,5 +659,6 @@ Bugs:
 - [The differential test met a race in Open MPI's buffered sends](bug-native-threaded-bsend.md)
 - [The differential test met a race in Open MPI's send requests](bug-native-threaded-send.md)
 - [Tests shared Open MPI's session directory](bug-shared-session-directory.md)
+- [A test's model saw its own signal one step late](bug-late-handler-in-signal-test.md)
 - [`scenarios::slow_receiver` failed on a busy machine](bug-slow-receiver-test.md)
 - [The test of wildcard receives from threads timed out in CI](bug-wildcard-threads-timeout.md)

@@ -65,8 +65,10 @@ def require_kill_in_traffic(outcome: Outcome) -> None:
         return duration["secs"] + duration["nanos"] / 1e9
 
     def has_forwarded(name: str, start: float, end: float) -> bool:
-        counts = [sample["forwarded_bytes"] for sample in samples[name] if start <= get_seconds(sample["time"]) <= end]
-        return bool(counts) and counts[-1] - counts[0] > 10_000
+        selected = [sample for sample in samples[name] if start <= get_seconds(sample["time"]) <= end]
+        # Both counters omit fields of up to 8 KiB, which take the control lane, so one direction can have no bytes.
+        keys = ("forwarded_bytes", "inbound_bytes")
+        return bool(selected) and any(selected[-1][key] - selected[0][key] > 10_000 for key in keys)
 
     # Only the kills of ocean-1 have an end.
     outages = [
