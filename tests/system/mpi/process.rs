@@ -168,6 +168,11 @@ test_libraries!(postponed_signals_keep_their_semantics, [open_mpi, mpich], |mpi|
     Fixture::new([mpi; 2], "postponed_signals.c", &["-rdynamic"]).expect_success("", &[]);
 });
 
+#[test]
+fn real_time_signals_that_interrupt_a_send_run_in_order() {
+    Fixture::new([Mpi::OpenMpi; 2], "queued_signals.c", &["-rdynamic"]).expect_success("", &[]);
+}
+
 // Linux would select a thread of the native library, or the program's second one, if the main thread blocked the signal.
 test_libraries!(signal_during_a_cross_site_send_reaches_the_main_thread, [open_mpi, mpich], |mpi| {
     let outcome = Fixture::new([mpi; 2], "signal_thread.c", &["-rdynamic"]).expect_success("", &[]);
