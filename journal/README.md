@@ -319,6 +319,7 @@ Bugs:
 - [SIGTERM for `exec` left a rank behind a script alive](bug-rank-outlives-terminated-script.md)
 - [A `TMPDIR` with a read-only access control list was refused](bug-read-only-acl-refused.md)
 - [`status` discarded the failure of one rank's script](bug-script-failure-discarded.md)
+- [Postponed real-time signals ran out of order](bug-real-time-signals-out-of-order.md)
 - [A signal by name was lost just after the start of `exec`](bug-signal-by-name-at-start.md)
 - [A signal for the session missed a rank under `setsid`](bug-signal-for-session.md)
 - [A signal handler ran on a thread of the native library](bug-signal-on-native-thread.md)
@@ -400,6 +401,8 @@ Bugs:
 
 - [Sites got different results from one allreduce](bug-allreduce-bits.md)
 - [A broadcast with different lengths returned `Ok`](bug-broadcast-lengths.md)
+- [Wrong values and lost sends that remain](unchecked-values.md)
+- [A failed collective in place overwrote a part of its operand](bug-failed-collective-overwrites-its-operand.md)
 - [Two collectives that were 2^20 calls apart exchanged their results](bug-collective-tags-wrap.md)
 - [`MPI_Waitall` hung on a collective write beside one of Farlink's requests](bug-collective-write-in-waitall.md)
 - [A grant could give an empty chunk of packed structs](bug-empty-chunk-of-packed-structs.md)

@@ -5,6 +5,7 @@
 mod fixture;
 
 mod checkpoint_timeout;
+mod collective_values;
 mod deadlock_timeout;
 mod exports;
 mod failures;

@@ -81,8 +81,10 @@ static void test_reductions(int is_in_place) {
     expect_sum(COUNT, size, (long)rank * COUNT);
 }
 
-int main(void) {
+/* With an argument, errors return, so that a call in place keeps its operand until it is complete. */
+int main(int argument_count, char **arguments) {
     start_test(MPI_THREAD_SINGLE);
+    if (argument_count > 1) MPI_Comm_set_errhandler(MPI_COMM_WORLD, MPI_ERRORS_RETURN);
     input = malloc(sizeof(int) * COUNT * size * 2), output = malloc(sizeof(int) * COUNT * size * 2);
     for (stride = 2; stride > 0; stride--) test_distribution();
     stride = 1;

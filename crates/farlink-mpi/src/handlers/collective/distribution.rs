@@ -265,13 +265,13 @@ fn exchange_blocks(input: Blocks, output: Blocks, communicator: Spanning) -> Res
     };
     let overlaps = may_overlap(&inputs, &outputs);
     let (blocks, is_uniform) = (Vec::from_iter(outputs.iter().map(describe_block)), matches!(output, Uniform(..)));
-    Ok(Collective::new(communicator, outputs, move |participant| {
+    let collective = Collective::new(communicator, outputs, move |participant| {
         let payloads = inputs.iter().map(|input| create_payload(input, overlaps)).collect();
         if is_uniform {
             participant.plan_all_to_all(payloads, blocks[0].clone())
         } else {
             participant.plan_all_to_all_varying(payloads, blocks.clone())
         }
-    })
-    .with_sources(0..))
+    });
+    Ok(Collective { overwrites_input: overlaps, ..collective.with_sources(0..) })
 }

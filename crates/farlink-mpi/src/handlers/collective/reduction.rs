@@ -174,5 +174,11 @@ fn create_reduction(
     let plan = Box::new(move |participant: &Participant, is_deferred| {
         plan(participant, read_input(&input, overlaps), &Reduction { is_deferred, ..reduction.clone() })
     });
-    Ok(Collective { communicator, plan, outputs: vec![output], operator: Some(operator) })
+    Ok(Collective {
+        communicator,
+        plan,
+        outputs: vec![output],
+        operator: Some(operator),
+        overwrites_input: is_in_place || overlaps,
+    })
 }

@@ -15,6 +15,7 @@ use super::progress;
 use super::request::{self, Completion, Operation};
 use crate::abi::error::{Error, Result};
 use crate::abi::{ErrorClass, Request, Slot, get_abi};
+use crate::failure::error_handler::can_return_error;
 use crate::objects::communicator::{Communicator, REQUEST_CONTEXT_BIT, SITE_CONTEXT_BIT, Spanning, State};
 use crate::objects::datatype::Buffer;
 use crate::objects::group::create_rank_set;
@@ -36,6 +37,8 @@ pub struct Collective {
     /// The destination of each output of the schedule.
     pub outputs: Vec<Buffer>,
     pub operator: Option<Operator>,
+    /// Whether a long output may hold an input, as with `MPI_IN_PLACE`.
+    pub overwrites_input: bool,
 }
 
 impl Collective {
@@ -44,7 +47,8 @@ impl Collective {
         outputs: Vec<Buffer>,
         plan: impl Fn(&Participant) -> Schedule + Send + Sync + 'static,
     ) -> Self {
-        Self { communicator, plan: Box::new(move |participant, _| plan(participant)), outputs, operator: None }
+        let plan = Box::new(move |participant: &Participant, _| plan(participant));
+        Self { communicator, plan, outputs, operator: None, overwrites_input: false }
     }
 
     /// Declares the peer rank from which each output comes.
@@ -97,9 +101,10 @@ impl Collective {
 
     fn start_call(&self, channel: &CollectiveChannel, is_deferred: bool) -> CollectiveCall {
         let mut call = channel.start_call((self.plan)(&self.communicator.collectives.participant, is_deferred));
-        for (index, output) in
-            self.outputs.iter().enumerate().filter(|(_, output)| output.get_size() >= MIN_BORROWED_SIZE)
-        {
+        // A program that continues after a failure needs its input, so only a complete result may replace that.
+        let keeps_input = self.overwrites_input && can_return_error(self.communicator.get_error_target());
+        let is_destination = |output: &Buffer| !keeps_input && output.get_size() >= MIN_BORROWED_SIZE;
+        for (index, output) in self.outputs.iter().enumerate().filter(|(_, output)| is_destination(output)) {
             call.set_destination(index, Arc::new(output.clone()));
         }
         if let Some(Operator::Rejected(_)) = self.operator {
