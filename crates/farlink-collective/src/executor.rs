@@ -101,7 +101,7 @@ struct StepState {
 pub struct Executor<E> {
     schedule: Schedule,
     states: Vec<StepState>,
-    /// The receives that are not posted yet, the last first. They precede all other steps.
+    /// The receives without a predecessor that are not posted yet, the last first. They precede all other steps.
     receive_steps: Vec<usize>,
     /// The earliest step runs first, so that a piece passes all its stages before later pieces begin.
     ready_steps: BinaryHeap<Reverse<usize>>,
@@ -126,17 +126,19 @@ impl<E: Display> Executor<E> {
                 states[operand].dependents.push(index);
                 states[operand].remaining_use_count += 1;
             }
-            if let Step::Postpone { predecessors, .. } = step {
-                predecessors.iter().for_each(|predecessor| states[*predecessor].dependents.push(index));
-            }
+            let predecessors = match step {
+                Step::Postpone { predecessors, .. } => &predecessors[..],
+                Step::Receive { predecessor, .. } => predecessor.as_slice(),
+                _ => &[],
+            };
+            predecessors.iter().for_each(|predecessor| states[*predecessor].dependents.push(index));
             let missing_operand_count = match step {
                 Step::SelectFirst(_) => 1,
-                Step::Postpone { predecessors, .. } => 1 + predecessors.len(),
-                _ => operands.len(),
+                _ => operands.len() + predecessors.len(),
             };
-            if matches!(step, Step::Receive { .. }) {
+            if matches!(step, Step::Receive { predecessor: None, .. }) {
                 receive_steps.push(index);
-            } else if operands.is_empty() {
+            } else if operands.is_empty() && predecessors.is_empty() {
                 ready_steps.push(Reverse(index));
             }
             states.push(StepState {

@@ -77,6 +77,8 @@ pub(crate) enum Step {
         message_index: u32,
         length: usize,
         whole: WholeData,
+        /// The receive is posted once this step has ended.
+        predecessor: Option<usize>,
     },
     Send {
         destination: u32,
@@ -96,7 +98,7 @@ pub(crate) enum Step {
     /// Has the value of `operand` once the steps `predecessors` have ended, with or without success.
     Postpone {
         operand: usize,
-        predecessors: [usize; 2],
+        predecessors: Vec<usize>,
     },
     /// Has the value of the first of these steps to finish.
     SelectFirst(Vec<usize>),
@@ -146,6 +148,8 @@ pub(crate) struct Builder {
     pub rank: u32,
     /// The data whose pieces the next messages carry.
     pub whole: WholeData,
+    /// The step for whose end the next receives wait.
+    pub receive_predecessor: Option<usize>,
     extra_call_count: u32,
     steps: Vec<Step>,
     lengths: Vec<usize>,
@@ -208,7 +212,8 @@ impl Builder {
     }
 
     pub fn add_receive(&mut self, source: u32, message_index: u32, length: usize) -> Value {
-        self.add_step(Step::Receive { source, message_index, length, whole: self.whole }, length)
+        let (whole, predecessor) = (self.whole, self.receive_predecessor);
+        self.add_step(Step::Receive { source, message_index, length, whole, predecessor }, length)
     }
 
     /// Returns `value` if it has `expected_length`, and otherwise a failed value of that length.
@@ -249,7 +254,8 @@ impl Builder {
     }
 
     /// Returns `value`, whose uses wait for the steps `predecessors`.
-    pub fn postpone_value(&mut self, value: Value, predecessors: [usize; 2]) -> Value {
+    pub fn postpone_value(&mut self, value: Value, predecessors: impl IntoIterator<Item = usize>) -> Value {
+        let predecessors = Vec::from_iter(predecessors);
         let operand = self.materialize_value(value);
         self.add_step(Step::Postpone { operand, predecessors }, value.length)
     }

@@ -375,6 +375,42 @@ fn scans_combine_the_earlier_members() {
 }
 
 #[test]
+fn scan_of_more_pieces_than_its_window_ends_with_and_without_a_failed_member() {
+    const WORD_COUNT: usize = 250;
+    for seed in 0..SEED_COUNT / 4 {
+        let mut job = Job::generate(seed, false);
+        let (reduction, failed_rank) = (describe_reduction(seed % 2 == 0, false), job.select_member());
+        let plan = |job: &Job, rank| {
+            let operand = job.encode_words(rank, &generate_words(rank, 0, WORD_COUNT)).data;
+            Some(job.get_participant(rank).plan_scan(operand, true, &reduction))
+        };
+        for failed_rank in [None, Some(failed_rank)] {
+            for (rank, outcome) in job.run_collective(Some(&reduction), failed_rank, plan).outcomes {
+                let members = Vec::from_iter(job.list_peers(rank).take(job.get_participant(rank).get_index() + 1));
+                match failed_rank {
+                    Some(failed_rank) => assert!(outcome.is_err() || !members.contains(&failed_rank), "seed {seed}"),
+                    None => assert_eq!(outcome, Ok(vec![reduce_naively(&members, WORD_COUNT, seed % 2 == 0)])),
+                }
+            }
+        }
+    }
+}
+
+#[test]
+fn member_exchanges_only_a_window_of_operands_before_its_site_has_entered_a_scan() {
+    let job = Job::create_two_sites(4);
+    // In each piece, rank 0 sends to two ranks, and rank 3 receives from two.
+    for rank in [0, 3] {
+        let operand = job.encode_words(rank, &generate_words(rank, 0, 32 * 1000)).data;
+        let schedule = job.get_participant(rank).plan_scan(operand, true, &describe_reduction(true, false));
+        let mut executor = Executor::<String>::new(schedule, 0, ByteOrder::Little);
+        let actions = std::iter::from_fn(|| executor.poll_action(None));
+        let count = actions.filter(|action| matches!(action, Action::Send { .. }) == (rank == 0)).count();
+        assert_eq!(count, 2 * 32, "rank {rank}");
+    }
+}
+
+#[test]
 fn reduction_order_depends_only_on_the_group() {
     for seed in 0..SEED_COUNT {
         let mut job = Job::generate(seed, false);

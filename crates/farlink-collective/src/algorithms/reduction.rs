@@ -4,6 +4,8 @@
 //! consecutive members otherwise. A tree reduces each segment, and the partial results are folded in segment order.
 //! The order therefore depends neither on timing, nor on the root, nor on the leaders.
 
+use std::ops::Range;
+
 use farlink_codec::Layout;
 
 use super::distribution::list_indexes;
@@ -133,9 +135,11 @@ impl Participant {
                 members[..index].iter().filter_map(receive).chain(is_inclusive.then_some(input)).collect();
             pieces.extend(fold_values(&mut builder, operands, reduction));
         } else {
+            let mut run_steps = Vec::new();
             for (piece_index, range) in self.cut_pieces(&mut builder, input.length, reduction.element_size) {
                 pieces.extend(self.scan_piece(
                     &mut builder,
+                    &mut run_steps,
                     input.get_slice(range),
                     piece_index,
                     is_inclusive,
@@ -150,9 +154,11 @@ impl Participant {
     }
 
     /// Scans each run, and prepends the total of the earlier runs, which one leader at each site accumulates.
+    /// `run_steps` has this rank's steps within its run for each earlier piece.
     fn scan_piece(
         &self,
         builder: &mut Builder,
+        run_steps: &mut Vec<Range<usize>>,
         input: Value,
         piece_index: usize,
         is_inclusive: bool,
@@ -172,7 +178,16 @@ impl Participant {
             }
             let mut total = None;
             if let Some(position) = run.iter().position(|&member| member == self.rank) {
+                let mut input = input;
+                if let Some(earlier_index) = run_steps.len().checked_sub(PIECE_WINDOW) {
+                    // A send completes once its receive is posted, so the receives wait too.
+                    input = builder.postpone_value(input, run_steps[earlier_index].clone());
+                    builder.receive_predecessor = Some(input.step);
+                }
+                let first_step = builder.get_last_step() + 1;
                 let (exclusive, inclusive) = scan_by_doubling(builder, run, position, input, is_inclusive, reduction);
+                builder.receive_predecessor = None;
+                run_steps.push(first_step..builder.get_last_step() + 1);
                 let local = if is_inclusive { Some(inclusive) } else { exclusive };
                 result = fold_values(builder, prefix.into_iter().chain(local), reduction);
                 total = Some(inclusive);
