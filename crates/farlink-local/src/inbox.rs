@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use farlink_proto::{
     Claim, Envelope, Error, MatchGate, Matcher, MessageBudgets, Pattern, PayloadCharge, RankSet, ReceiveBuffer,
-    ReceiveRequest, UnreceivedMessages,
+    ReceiveRequest, UnreceivedMessages, find_cancelled_sequence,
 };
 use rustc_hash::FxHashMap;
 
@@ -219,7 +219,7 @@ impl Inbox {
             receive.complete_receive(Ok(envelope));
         } else {
             let key = self.remove_unmatched_message(id, envelope);
-            self.attach_receive(key, receive, true);
+            self.attach_receive(key, receive);
         }
         None
     }
@@ -365,7 +365,7 @@ impl Inbox {
         let is_available = |message: &&IncomingMessage| !matches!(message.destination, Destination::Receive(_));
         let Some(message) = self.messages.get(&key).filter(is_available) else { return Some(receive) };
         let receive = receive.accept_message(&message.envelope)?;
-        self.attach_receive(key, receive, false);
+        self.attach_receive(key, receive);
         None
     }
 
@@ -391,13 +391,12 @@ impl Inbox {
             is_unpacking: false,
             flags,
         };
+        let match_replies = [
+            (source, Reply::Consumption),
+            if is_pushed { credit } else { (source, Reply::Request { sequence, is_direct: flags.is_direct }) },
+        ];
         if let Some(mut receive) = self.take_receive(&envelope) {
-            self.replies.push((source, Reply::Consumption));
-            self.replies.push(if is_pushed {
-                credit
-            } else {
-                (source, Reply::Request { sequence, is_direct: flags.is_direct })
-            });
+            self.replies.extend(match_replies);
             if payload.len() as u64 == length && self.completion_order.is_empty() {
                 receive.write_payload(0, payload);
                 receive.complete_receive(Ok(envelope));
@@ -407,6 +406,13 @@ impl Inbox {
             self.completion_order.insert((source, envelope.context, envelope.tag, sequence));
         } else if self.is_closed {
             self.reject_message(key, &message);
+            return Ok(());
+        } else if let Some(cancelled_sequence) = find_cancelled_sequence(sequence, &envelope) {
+            // Like a buffered message, a cancelled one may stay unreceived.
+            if let Some(cancelled) = self.messages.get_mut(&(source, cancelled_sequence)) {
+                cancelled.flags.is_buffered = true;
+            }
+            self.replies.extend(match_replies);
             return Ok(());
         } else {
             let (id, is_charged) = (self.allocate_id(), is_pushed && self.try_charge_message(length));
@@ -624,8 +630,8 @@ impl Inbox {
         }
     }
 
-    /// Redirects a message that had no receive. A claimed message is not ordered with its channel.
-    fn attach_receive(&mut self, key: MessageKey, mut receive: Receive, is_ordered: bool) {
+    /// Redirects a message that had no receive.
+    fn attach_receive(&mut self, key: MessageKey, mut receive: Receive) {
         let message = self.messages.get_mut(&key).expect("an unmatched message is stored");
         let (envelope, (source, sequence)) = (message.envelope, key);
         let charge = compute_charge(envelope.length);
@@ -652,20 +658,15 @@ impl Inbox {
         }
         self.replies.push((source, Reply::Consumption));
         message.destination = Destination::Receive(receive);
-        if is_ordered {
-            self.completion_order.insert((source, envelope.context, envelope.tag, sequence));
-        }
+        self.completion_order.insert((source, envelope.context, envelope.tag, sequence));
         if message.is_complete() {
             self.complete_messages(key, &envelope);
         }
     }
 
     /// Completes the receive of a whole message, unless it waits for its channel, and those that waited for it.
-    fn complete_messages(&mut self, (source, sequence): MessageKey, envelope: &Envelope) {
+    fn complete_messages(&mut self, (source, _): MessageKey, envelope: &Envelope) {
         let create_entry = |sequence| (source, envelope.context, envelope.tag, sequence);
-        if !self.completion_order.contains(&create_entry(sequence)) {
-            return self.complete_message((source, sequence));
-        }
         while let Some(&entry) = self.completion_order.range(create_entry(0)..=create_entry(u64::MAX)).next() {
             if !self.messages[&(source, entry.3)].is_complete() {
                 break;

@@ -55,7 +55,7 @@ pub use sequence_map::SequenceMap;
 pub use time::Time;
 pub use totals::RunTotals;
 pub use transport_sample::{CongestionControl, TcpSample, TransportSample};
-pub use unreceived::{MAX_UNRECEIVED_LENGTH, UnreceivedMessages, create_cancellation};
+pub use unreceived::{MAX_UNRECEIVED_LENGTH, UnreceivedMessages, create_cancellation, find_cancelled_sequence};
 pub use wire::campaign::{CampaignRequest, CampaignView, Notice};
 pub use wire::launch::{Launch, LaunchStatus};
 pub use wire::routed::Selector;

@@ -233,6 +233,11 @@ impl<R, M> Matcher<R, M> {
         entry.map(|(id, _, receive)| (id, receive))
     }
 
+    /// Returns whether a receive with exactly `pattern` is posted.
+    pub fn has_receive_with_pattern(&mut self, pattern: &Pattern) -> bool {
+        self.receives.find_entry(pattern, |other| other == pattern).is_some()
+    }
+
     /// Removes a receive.
     #[inline]
     pub fn remove_receive(&mut self, id: u64) -> Option<R> {

@@ -15,10 +15,18 @@ const CANCELLATION_CONTEXT: u64 = u64::MAX - 2;
 
 /// Returns the send that permits `destination` to leave the sender's message with the number `sequence` unreceived.
 ///
-/// As a message, it arrives before its sender is closed. Its tag is the low half of `sequence`.
+/// As a message, it arrives before its sender is closed. Its tag is the low half of `sequence`. A receiver that is not
+/// finalizing consumes it on arrival.
 pub fn create_cancellation(destination: u32, sequence: u64) -> SendRequest {
     let (context, tag, buffer) = (CANCELLATION_CONTEXT, sequence as u32, Box::new(Vec::new()));
     SendRequest { destination, context, tag, layout: Layout::BYTES, mode: SendMode::Standard, buffer }
+}
+
+/// If the message with `envelope` and the number `sequence` is a cancellation, returns the number of the cancelled message.
+#[inline]
+pub fn find_cancelled_sequence(sequence: u64, envelope: &Envelope) -> Option<u64> {
+    let distance = (sequence as u32).wrapping_sub(envelope.tag);
+    (envelope.context == CANCELLATION_CONTEXT).then(|| sequence.wrapping_sub(distance.into()))
 }
 
 /// The messages of one path that no receive has matched. A key is a source and the low half of a sequence number.

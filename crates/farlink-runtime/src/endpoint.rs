@@ -16,7 +16,7 @@ use parking_lot::Mutex;
 
 use crate::activity::ActivityThread;
 use crate::run_record::{RunRecorder, RunStage};
-use crate::{Completion, JoinOptions, ProbeResult, Request, StartError, WideAreaEndpoint};
+use crate::{Completion, JoinOptions, ProbeResult, ProbeScope, Request, StartError, WideAreaEndpoint};
 use farlink_local::{Listeners, LocalEndpoint};
 use farlink_runtime_core::Notifier;
 use farlink_runtime_core::Path;
@@ -232,7 +232,7 @@ impl Endpoint {
         let (pattern, group) = (&receive.pattern, receive.group.as_deref());
         // After an error of the wide area, a site-local message still matches.
         if self.select_paths(pattern, group) != (true, true)
-            || !matches!(self.wide_area.probe_message(pattern, group), Ok(Poll::Ready(Some(_))))
+            || !matches!(self.wide_area.probe_message(pattern, group, ProbeScope::Payload), Ok(Poll::Ready(Some(_))))
         {
             return self.post_receive(receive);
         }
@@ -313,32 +313,38 @@ impl Endpoint {
     }
 
     /// Returns the envelope of a message that a receive with these parameters could match now. It never waits.
-    pub fn poll_probe(&self, pattern: &Pattern, group: Option<&RankSet>) -> ProbeResult<Envelope> {
+    pub fn poll_probe(&self, pattern: &Pattern, group: Option<&RankSet>, scope: ProbeScope) -> ProbeResult<Envelope> {
         let (uses_local, uses_wide_area) = self.select_paths(pattern, group);
         if uses_local && let Some((envelope, _)) = self.local.probe_message(pattern, group, false)? {
             return Ok(Poll::Ready(Some(envelope)));
         }
-        if uses_wide_area { self.wide_area.probe_message(pattern, group) } else { Ok(Poll::Ready(None)) }
+        if uses_wide_area { self.wide_area.probe_message(pattern, group, scope) } else { Ok(Poll::Ready(None)) }
     }
 
     /// Like [`poll_probe`](Self::poll_probe), but removes the message from matching.
-    pub fn poll_claim(&self, pattern: &Pattern, group: Option<&RankSet>) -> ProbeResult<ClaimedMessage> {
+    pub fn poll_claim(
+        &self,
+        pattern: &Pattern,
+        group: Option<&RankSet>,
+        scope: ProbeScope,
+    ) -> ProbeResult<ClaimedMessage> {
         let (uses_local, uses_wide_area) = self.select_paths(pattern, group);
         if uses_local && let Some((envelope, sequence)) = self.local.probe_message(pattern, group, true)? {
             return Ok(Poll::Ready(Some(ClaimedMessage(Claim::Local { envelope, sequence }))));
         }
-        let message = if uses_wide_area { self.wide_area.claim_message(pattern, group)? } else { Poll::Ready(None) };
+        let message =
+            if uses_wide_area { self.wide_area.claim_message(pattern, group, scope)? } else { Poll::Ready(None) };
         Ok(message.map(|message| message.map(ClaimedMessage::from)))
     }
 
     /// Repeats [`poll_probe`](Self::poll_probe) while it is pending. A site-local message that matches ends the wait.
     pub fn probe_message(&self, pattern: &Pattern, group: Option<&RankSet>) -> Result<Option<Envelope>, Error> {
-        self.wait_for_probe(|| self.poll_probe(pattern, group))
+        self.wait_for_probe(|| self.poll_probe(pattern, group, ProbeScope::Envelope))
     }
 
     /// Like [`probe_message`](Self::probe_message), but removes the message from matching.
     pub fn claim_message(&self, pattern: &Pattern, group: Option<&RankSet>) -> Result<Option<ClaimedMessage>, Error> {
-        self.wait_for_probe(|| self.poll_claim(pattern, group))
+        self.wait_for_probe(|| self.poll_claim(pattern, group, ProbeScope::Envelope))
     }
 
     fn wait_for_probe<T>(&self, poll: impl Fn() -> ProbeResult<T>) -> Result<Option<T>, Error> {

@@ -38,7 +38,7 @@ pub use farlink_runtime_core::{
     Completion, JoinOptions, Notifier, Request, StartError, calls, deferral, run_with_blocked_signals,
     spawn_progress_thread,
 };
-pub use probe_cache::ProbeResult;
+pub use probe_cache::{ProbeResult, ProbeScope};
 pub use run_record::{RunRecord, RunStage, get_record_path};
 pub use source_watch::SourceWatch;
 pub use wide_area::WideAreaEndpoint;

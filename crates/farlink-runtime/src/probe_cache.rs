@@ -16,6 +16,15 @@ const LIFETIME: Duration = Duration::from_millis(50);
 /// program has seen is still on its way and may.
 pub type ProbeResult<T> = Result<Poll<Option<T>>, Error>;
 
+/// What must have arrived of a message from another site before a probe from any source finds it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum ProbeScope {
+    /// Its envelope. A probe that reports "no message" to the program needs this.
+    Envelope,
+    /// Its payload, so that its receive does not depend on the link. The probe is pending until then.
+    Payload,
+}
+
 #[derive(Default)]
 struct Misses {
     patterns: BTreeSet<Pattern>,

@@ -19,7 +19,7 @@ use parking_lot::{MappedMutexGuard, Mutex};
 
 use crate::encoder::EncoderThread;
 use crate::post_queue::{MAX_ENTRY_COUNT, PostQueue, Producer};
-use crate::probe_cache::{ProbeCache, ProbeResult};
+use crate::probe_cache::{ProbeCache, ProbeResult, ProbeScope};
 use crate::{JoinOptions, StartError};
 use farlink_local::{FailureReporter, RelayAnswers, RelayLookup, StallHandler};
 use farlink_runtime_core::Notifier;
@@ -446,13 +446,23 @@ impl WideAreaEndpoint {
     }
 
     /// Returns the envelope that a receive with these parameters would match now. It never waits.
-    pub fn probe_message(&self, pattern: &Pattern, group: Option<&RankSet>) -> ProbeResult<Envelope> {
-        self.run_probe(pattern, |engine| engine.probe_message(pattern, group))
+    pub fn probe_message(
+        &self,
+        pattern: &Pattern,
+        group: Option<&RankSet>,
+        scope: ProbeScope,
+    ) -> ProbeResult<Envelope> {
+        self.run_probe((pattern, group, scope), |engine| engine.probe_message(pattern, group))
     }
 
     /// Like [`probe_message`](Self::probe_message), but removes the message from matching.
-    pub fn claim_message(&self, pattern: &Pattern, group: Option<&RankSet>) -> ProbeResult<ClaimedMessage> {
-        self.run_probe(pattern, |engine| engine.claim_message(pattern, group))
+    pub fn claim_message(
+        &self,
+        pattern: &Pattern,
+        group: Option<&RankSet>,
+        scope: ProbeScope,
+    ) -> ProbeResult<ClaimedMessage> {
+        self.run_probe((pattern, group, scope), |engine| engine.claim_message(pattern, group))
     }
 
     /// Receives a claimed message. After [`Error::Truncated`] the claim is still valid.
@@ -566,11 +576,14 @@ impl WideAreaEndpoint {
 
     fn run_probe<T>(
         &self,
-        pattern: &Pattern,
+        (pattern, group, scope): (&Pattern, Option<&RankSet>, ProbeScope),
         probe: impl Fn(&mut RankEngine) -> Result<Option<T>, Error>,
     ) -> ProbeResult<T> {
         let probe = || {
             self.with_engine(|engine, _| {
+                if scope == ProbeScope::Payload && engine.lacks_payloads(pattern, group) {
+                    return Ok(Poll::Pending);
+                }
                 let found = probe(engine)?;
                 let is_pending = found.is_none() && engine.request_overtaken_messages(pattern);
                 Ok(if is_pending { Poll::Pending } else { Poll::Ready(found) })

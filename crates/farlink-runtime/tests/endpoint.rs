@@ -17,7 +17,7 @@ use farlink_config::Secret;
 use farlink_net::OperatorClient;
 use farlink_proto::{
     Cause, Envelope, Error, FinalizeReport, Network, OperatorRequest, Pattern, RankSet, ReceiveBuffer, ReceiveRequest,
-    SendBuffer, SendHeader, SendMode, SendRequest,
+    SendBuffer, SendHeader, SendMode, SendRequest, create_cancellation,
 };
 use farlink_runtime::{Completion, Endpoint, JoinOptions, Request, StartError};
 use namespace::{run_in_namespace, run_script, set_input_rule};
@@ -377,6 +377,54 @@ fn truncated_receive_leaves_the_message_for_a_probe_and_a_claim() {
         let receive = receiver.post_claimed_receive(&message, Box::new(ShortBuffer));
         assert_eq!(wait_completion(receiver, &receive).result, truncated);
         assert_eq!(wait_payload(receiver, &receiver.post_claimed_receive(&message, Box::new(Vec::new()))), b"ocean");
+    }
+}
+
+#[test]
+fn claimed_message_completes_after_the_earlier_receive_of_its_channel() {
+    let (_deployment, endpoints) = start_job(&[4, 1]);
+    for peer in PEERS {
+        let (receiver, sender) = (&endpoints[0], &endpoints[peer as usize]);
+        let pattern = create_receive(Some(peer), Some(0)).pattern;
+        // The payload of a long synchronous message within a site leaves only for its receive.
+        post_send_with_mode(sender, 0, 0, vec![1; 64 << 20], SendMode::Synchronous);
+        post_send(sender, 0, 0, vec![2]);
+        post_send(sender, 0, 1, vec![3]);
+        wait_payload(receiver, &post_receive(receiver, peer, 1));
+        let first = post_receive(receiver, peer, 0);
+        let message = receiver.claim_message(&pattern, None).unwrap().unwrap();
+        assert_eq!(wait_payload(receiver, &receiver.post_claimed_receive(&message, Box::new(Vec::new()))), [2]);
+        assert!(first.is_complete(), "rank {peer}");
+    }
+}
+
+/// The cancellations exceed the envelope limit of 2,048.
+#[test]
+fn cancelled_sends_leave_no_envelope_and_no_copy() {
+    let deployment = Deployment::start_relays(&[4, 1], |job| job.receive_buffer = 1 << 20);
+    let endpoints = deployment.join_ranks();
+    let receiver = &endpoints[0];
+    for peer in PEERS {
+        let sender = &endpoints[peer as usize];
+        for index in 0..2100 {
+            let send = post_send(sender, 0, 0, vec![0; 70_000]);
+            sender.get_wide_area().flush_posts();
+            sender.post_send(create_cancellation(0, send.get_send_sequence().unwrap()));
+            if index > 0 {
+                wait_payload(receiver, &post_receive(receiver, peer, 0));
+            }
+        }
+        post_send(sender, 0, 1, vec![0]);
+        wait_payload(receiver, &post_receive(receiver, peer, 1));
+        let pattern = Pattern { source: Some(peer), context: create_cancellation(0, 0).context, tag: None };
+        wait_until(receiver, || receiver.probe_message(&pattern, None) == Ok(None));
+    }
+    // The last message of each peer is unreceived, which its cancellation permits.
+    let reports = finalize_ranks(&endpoints);
+    assert_eq!(reports[0].unreceived_message_count, PEERS.len() as u64);
+    for (endpoint, report) in endpoints.iter().zip(reports) {
+        assert!(!matches!(report.error, Some(Error::Failed(_))), "{report:?}");
+        assert_eq!(endpoint.get_statistics().buffered_send_bytes, 0);
     }
 }
 

@@ -3,11 +3,12 @@
 use std::any::Any;
 use std::ops::{Deref, DerefMut};
 use std::sync::Arc;
+use std::task::Poll;
 
 use farlink_proto::{
     Envelope, Pattern, RankSet, ReceiveBuffer, ReceiveRequest, SendBuffer, SendHeader, SendMode, SendRequest,
 };
-use farlink_runtime::SourceWatch;
+use farlink_runtime::{ProbeScope, SourceWatch};
 use parking_lot::Mutex;
 
 use crate::assembler::{Assembler, unpack_message};
@@ -249,15 +250,21 @@ impl Communicator {
     /// A probe of [`Source::Any`] fails as [`Request::wait_completion`] does.
     pub fn probe_message(&self, source: impl Into<Source>, tag: impl Into<Tag>) -> Result<Status> {
         let (source, tag) = (source.into(), tag.into());
-        if let Some(status) = self.find_message(source, tag)? {
-            return Ok(status);
+        let (pattern, group) = self.create_pattern(source, tag)?;
+        let poll = || self.get_endpoint().poll_probe(&pattern, group.map(Arc::as_ref), ProbeScope::Payload);
+        if let Ok(Poll::Ready(Some(envelope))) = poll() {
+            return self.convert_result(Ok(envelope));
         }
-        let (_, group) = self.create_pattern(source, tag)?;
         let watch = group.map(|group| SourceWatch::start_watch(self.get_endpoint(), group.clone()));
         let mut result = None;
         let condition = || {
             let stall = watch.as_ref().and_then(SourceWatch::find_stall);
-            result = self.find_message(source, tag).transpose().or_else(|| Some(self.convert_result(Err(stall?))));
+            let found = match poll() {
+                Ok(Poll::Pending) => None,
+                Ok(Poll::Ready(found)) => found.map(Ok).or(stall.map(Err)),
+                Err(error) => Some(Err(error)),
+            };
+            result = found.map(|found| self.convert_result(found));
             result.is_some()
         };
         self.track_wait(&PROBE, source, tag, || self.get_endpoint().wait_until(None, condition));

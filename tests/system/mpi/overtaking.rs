@@ -22,3 +22,12 @@ fn local_traffic_continues_in_an_outage_behind_a_backlog_under_open_mpi() {
 fn local_traffic_continues_in_an_outage_behind_a_backlog_under_mpich() {
     run_local_traffic_in_outage(Mpi::Mpich);
 }
+
+#[test]
+fn wildcards_take_local_messages_in_an_outage_that_cuts_off_a_payload() {
+    let scenario = "failure_timeout = '2m'\nsend_buffer = '8 MiB'\ncompression = false\n\
+                    fault = [{ action = 'cut', at = '6s', duration = '10s' }]";
+    let mut fixture = Fixture::new([Mpi::OpenMpi, Mpi::Mpich], "wildcard_in_outage.c", &[]);
+    fixture.link_rate = "100 Mbps";
+    fixture.expect_success(scenario, &[]);
+}

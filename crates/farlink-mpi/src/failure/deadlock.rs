@@ -85,7 +85,7 @@ fn has_open_remote_rank(session: &Session) -> bool {
     remote_ranks.any(|rank| {
         // No communicator has this context.
         let pattern = farlink_proto::Pattern { source: Some(rank), context: u64::MAX - 1, tag: None };
-        session.endpoint.poll_probe(&pattern, None).is_ok()
+        session.endpoint.poll_probe(&pattern, None, farlink_runtime::ProbeScope::Envelope).is_ok()
     })
 }
 

@@ -116,7 +116,14 @@ impl RankEngine {
         self.receiver.request_overtaken_messages(&mut self.pairs, pattern)
     }
 
-    /// Returns the envelope that a receive with these parameters would match now.
+    /// Returns whether `pattern` names no source, and a probe would find only messages whose payloads depend on the link.
+    /// A blocking probe waits for a change, which [`RankEvent::ProbeChanged`] precedes, or for a site-local message.
+    pub fn lacks_payloads(&mut self, pattern: &Pattern, group: Option<&RankSet>) -> bool {
+        self.check_running().and_then(|()| self.run_state.check_sources(pattern, group)).is_ok()
+            && self.receiver.lacks_payloads(&mut self.pairs, pattern)
+    }
+
+    /// Returns the envelope that a receive with these parameters would match next.
     pub fn probe_message(&mut self, pattern: &Pattern, group: Option<&RankSet>) -> Result<Option<Envelope>, Error> {
         self.check_running()?;
         self.run_state.check_sources(pattern, group)?;

@@ -170,6 +170,10 @@ impl PairTable {
         }
     }
 
+    pub fn has_deferred_messages(&self) -> bool {
+        !self.deferred_queue.is_empty()
+    }
+
     /// Gives free room in `receive_buffer` to the oldest deferred payload of the peer that has the least stored, repeatedly.
     pub fn request_deferred_messages(&mut self) {
         while let Some(&(_, peer)) = self.deferred_queue.first()

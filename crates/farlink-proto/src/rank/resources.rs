@@ -26,6 +26,8 @@ pub(crate) struct PairResources {
     pub budgets: Arc<MessageBudgets>,
     pub receive_budget: u64,
     pub outstanding_send_count: usize,
+    /// The number of unmatched messages that have room in `receive_buffer`, and lack data.
+    pub arriving_payload_count: usize,
     /// The destination and the sequence number of each blocking send whose copy has not fitted `send_buffer`.
     pub uncopied_sends: BTreeSet<(u32, u64)>,
     /// The use of the base `send_buffer` when a copy last failed to fit.
@@ -60,6 +62,7 @@ impl PairResources {
             budgets: MessageBudgets::for_site(job, job.find_site_of_rank(rank)),
             receive_budget: job.receive_buffer,
             outstanding_send_count: 0,
+            arriving_payload_count: 0,
             uncopied_sends: BTreeSet::new(),
             failed_copy_bytes: 0,
             is_in_long_burst: false,

@@ -83,8 +83,7 @@ impl RankEngine {
 
     fn accept_arrival(&mut self, arrival_time: Time, connection: ConnectionId, arrival: Arrival) {
         let frame: Frame = arrival.frame.clone();
-        let result =
-            self.pairs.update_pair(arrival.route.source, |pair, resources| pair.accept_chunks(resources, arrival));
+        let result = self.receiver.accept_chunks(&mut self.pairs, arrival);
         if let Some(Err(error)) = result {
             self.handle_corrupt_frame(arrival_time, connection, (&frame, error));
         }

@@ -24,6 +24,7 @@ mod stall_reports;
 mod tasks;
 mod turns;
 mod waiting;
+mod wildcards;
 
 use std::any::Any;
 use std::ops::Range;

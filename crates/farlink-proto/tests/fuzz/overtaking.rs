@@ -353,9 +353,9 @@ fn known_issue_longer_control_message_waits_for_fields_with_a_tag_each() {
     assert!(measure_burst(select_level_tag, 4000, (1, 8192)) > Duration::from_secs(4));
 }
 
-/// Correct: the wildcard receive stays unmatched during the outage, so that a site-local message can take it.
+/// A site-local message can then take the receive.
 #[test]
-fn known_issue_wildcard_receive_matches_an_envelope_whose_payload_is_cut_off() {
+fn wildcard_receive_stays_unmatched_while_the_payload_of_an_arrived_envelope_is_cut_off() {
     let mut program = receive_behind_backlog();
     (0..30).for_each(|_| program.run_step());
     let relay_indexes = program.cluster.ranks.len()..program.cluster.ranks.len() + program.cluster.relays.len();
@@ -363,5 +363,7 @@ fn known_issue_wildcard_receive_matches_an_envelope_whose_payload_is_cut_off() {
     let pattern = Pattern { source: None, ..create_pattern(Some(0)) };
     let operation = (0..1000).map(|_| program.post_receive(pattern)).last().unwrap();
     (0..500).for_each(|_| program.run_step());
-    assert!(program.cluster.ranks[2].get_pattern(operation).is_none() && !program.results.contains_key(&operation));
+    assert!(program.cluster.ranks[2].get_pattern(operation).is_some());
+    program.cluster.paused.clear();
+    program.check_matches();
 }

@@ -6,7 +6,7 @@ use std::task::Poll;
 use std::time::Instant;
 
 use farlink_proto::{Envelope, Pattern};
-use farlink_runtime::{ClaimedMessage, ProbeResult, SourceWatch};
+use farlink_runtime::{ClaimedMessage, ProbeResult, ProbeScope, SourceWatch};
 
 use crate::abi::error::Result;
 use crate::abi::native::{self, Variable};
@@ -65,6 +65,7 @@ struct Probe<'a> {
     pattern: Pattern,
     /// Whether it removes its message from matching.
     is_claiming: bool,
+    scope: ProbeScope,
 }
 
 /// The envelope that a probe has found, and the message if it has claimed it.
@@ -74,18 +75,18 @@ impl Probe<'_> {
     /// Looks once for a message.
     #[inline]
     fn find_message(&self) -> ProbeResult<Found> {
-        let (endpoint, Self { communicator, pattern, is_claiming }) = (&get_session().endpoint, self);
+        let (endpoint, Self { communicator, pattern, is_claiming, scope }) = (&get_session().endpoint, self);
         let (turn, is_wildcard) = (&communicator.wildcard_turn, pattern.source.is_none());
         let found = if *is_claiming {
             let message = match is_wildcard {
-                true => wildcard::claim_message(communicator, pattern, turn.is_probe_local())?,
-                false => endpoint.poll_claim(pattern, None)?,
+                true => wildcard::claim_message(communicator, pattern, turn.is_probe_local(), *scope)?,
+                false => endpoint.poll_claim(pattern, None, *scope)?,
             };
             message.map(|message| message.map(|message| (message.get_envelope(), Some(message))))
         } else {
             let envelope = match is_wildcard {
-                true => wildcard::probe_message(communicator, pattern, turn.is_probe_local())?,
-                false => endpoint.poll_probe(pattern, None)?,
+                true => wildcard::probe_message(communicator, pattern, turn.is_probe_local(), *scope)?,
+                false => endpoint.poll_probe(pattern, None, *scope)?,
             };
             envelope.map(|envelope| envelope.map(|envelope| (envelope, None)))
         };
@@ -109,7 +110,9 @@ fn run_probe(
     let Route::Endpoint(communicator, rank) = route_receive(&comm, source, tag)? else {
         return call.forward_natively();
     };
-    let probe = Probe { communicator, pattern: create_pattern(communicator, rank, tag), is_claiming: output.is_some() };
+    let scope = if flag.is_none() { ProbeScope::Payload } else { ProbeScope::Envelope };
+    let probe =
+        Probe { communicator, pattern: create_pattern(communicator, rank, tag), is_claiming: output.is_some(), scope };
     let (needs_watch, mut watch) = (flag.is_none() && rank.is_none(), None);
     // With concurrent calls no stall is reported sooner, so a short wait saves the watch.
     let start_time = (needs_watch && get_session().has_concurrent_calls).then(Instant::now);

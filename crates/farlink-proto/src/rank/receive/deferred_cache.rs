@@ -72,6 +72,12 @@ impl DeferredCache {
         payload.missing.remove(offset..offset + data.len() as u64);
     }
 
+    /// Returns whether the whole payload of the message `id` is present.
+    pub fn has_payload(&self, id: MessageId) -> bool {
+        let position = self.positions.get(&id);
+        position.is_some_and(|(class_index, index)| self.classes[*class_index].payloads[index].missing.is_empty())
+    }
+
     fn allocate_payload(&mut self, id: MessageId, length: u64, is_oldest: bool) -> (usize, u64) {
         self.evict_payloads(self.capacity - length);
         let class_index = if is_oldest { OLDEST_CLASS_INDEX } else { length.ilog2() as usize };

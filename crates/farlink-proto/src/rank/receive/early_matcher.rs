@@ -68,25 +68,33 @@ impl EarlyMatcher {
     }
 
     /// Returns whether an early message that has just arrived may match the first receive that selects it, which has `pattern`.
-    pub fn check_new_message(&mut self, pattern: &Pattern, key: MessageKey, overtaking: &Overtaking) -> bool {
-        let is_held = may_select_predecessor(pattern, overtaking)
+    /// `has_predecessor` is whether that receive selects an unmatched message of the same source that is not early.
+    pub fn check_new_message(
+        &mut self,
+        pattern: &Pattern,
+        key: MessageKey,
+        overtaking: &Overtaking,
+        has_predecessor: bool,
+    ) -> bool {
+        let is_held = has_predecessor
+            || may_select_predecessor(pattern, overtaking)
             || find_first_sequence(&mut self.messages, pattern, key.0).is_some();
         self.requests.extend(is_held.then_some(key));
         !is_held
     }
 
     /// Returns the id, the envelope and the sequence number of the early message that a new receive with `pattern` may match.
-    /// `has_receive` is whether a posted receive selects an envelope, and so has precedence.
+    /// `has_predecessor` is whether a posted receive or an unmatched message has precedence over an envelope.
     #[inline]
     pub fn probe_message(
         &mut self,
         pattern: &Pattern,
-        has_receive: impl FnOnce(&Envelope) -> bool,
+        has_predecessor: impl FnOnce(&Envelope) -> bool,
         events: &mut VecDeque<RankEvent>,
     ) -> Option<(u64, Envelope, u64)> {
         let (id, envelope, (sequence, overtaking)) = self.messages.find_message(pattern)?;
         let key = (envelope.source, *sequence);
-        if may_select_predecessor(pattern, overtaking) || has_receive(&envelope) {
+        if may_select_predecessor(pattern, overtaking) || has_predecessor(&envelope) {
             self.requests.push(key);
             return None;
         }

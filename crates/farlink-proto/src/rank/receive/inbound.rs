@@ -72,7 +72,10 @@ enum Destination {
 struct Message {
     envelope: Envelope,
     is_synchronous: bool,
+    /// Whether it is buffered or cancelled, and so may stay unreceived.
     is_buffered: bool,
+    /// Whether the frame of its envelope has all of its data.
+    is_whole: bool,
     /// The data that has not been verified.
     missing: ByteRanges,
     /// The number of unfinished tasks that write verified data to its receive.
@@ -81,6 +84,11 @@ struct Message {
 }
 
 impl Message {
+    /// Returns its part of [`PairResources::arriving_payload_count`].
+    fn count_arriving_payloads(&self) -> usize {
+        usize::from(matches!(self.destination, Destination::Stored(..)) && !self.missing.is_empty())
+    }
+
     /// Writes verified `pieces` to the receive at once, or in a task if they are long.
     fn start_store(&mut self, resources: &mut PairResources, sequence: u64, mut pieces: Pieces) {
         let Destination::Matched { buffer, .. } = &mut self.destination else {
@@ -122,7 +130,7 @@ pub(crate) struct Inbound {
     early: EarlyMessages,
     /// The end of the last [`Credit::Urgent`].
     requested_end: u64,
-    /// For each channel, its last matched message that has not completed. Claimed messages do not count.
+    /// For each channel, its last matched message that has not completed.
     last_matches: FxHashMap<Channel, u64>,
     pub storage: Storage,
     rejected: RangeSet<u64>,
@@ -185,6 +193,7 @@ impl Inbound {
             envelope: Envelope { source, context: segment.class.context, tag: segment.tag, length },
             is_synchronous: segment.class.is_synchronous,
             is_buffered: segment.class.is_buffered,
+            is_whole: segment.chunk.as_ref().map_or(0, |chunk| chunk.length.into()) == length,
             missing: ByteRanges::from_length(length),
             store_count: 0,
             destination: Destination::Undecided,
@@ -221,6 +230,28 @@ impl Inbound {
     /// Counts the message `sequence` as matched or rejected. An early one returns its envelope credit when it is promoted.
     fn record_consumption(&mut self, sequence: u64) {
         if sequence < self.next_sequence { self.credit.record_consumption() } else { self.early.release_message() }
+    }
+
+    /// Returns whether the data of the unmatched message `sequence` has arrived, or `None` if that message is deferred.
+    pub fn has_payload(&self, sequence: u64) -> Option<bool> {
+        let message = self.messages.get(&sequence).expect("an unmatched message is retained");
+        match message.destination {
+            Destination::Undecided => Some(message.is_whole),
+            Destination::Deferred => None,
+            _ => Some(message.missing.is_empty()),
+        }
+    }
+
+    /// Requests the deferred message `sequence` for a receive from any source. Returns whether that receive matches it
+    /// now: its data is cached, or can go nowhere but to a receive.
+    pub fn fetch_deferred_payload(&mut self, resources: &mut PairResources, sequence: u64) -> bool {
+        let (budget, id) = (&resources.budgets.receive_budget, (self.messages[&sequence].envelope.source, sequence));
+        if !self.storage.is_deferred(sequence) || budget.update_cache(0, |cache| cache.has_payload(id)) {
+            return true;
+        }
+        let mut areas = [Area::ReadAhead, Area::Common].into_iter();
+        // The receives of the arriving payloads may make room.
+        !areas.any(|area| self.try_request_message(resources, area, sequence)) && resources.arriving_payload_count == 0
     }
 
     /// Returns the longest range around `offset` that needs no further data, of a message whose envelope has arrived.
@@ -261,6 +292,7 @@ impl Inbound {
                 }
                 Destination::Deferred
             };
+            resources.arriving_payload_count += message.count_arriving_payloads();
         }
         if let Destination::Deferred = message.destination {
             let (id, is_oldest) =
@@ -290,7 +322,9 @@ impl Inbound {
             _ if is_written => {}
             _ => message.start_store(resources, sequence, Pieces::from_buf([(offset, data.into_bytes())])),
         }
+        resources.arriving_payload_count -= message.count_arriving_payloads();
         message.missing.remove_range(&range);
+        resources.arriving_payload_count += message.count_arriving_payloads();
         self.complete_messages(resources, sequence);
         true
     }
@@ -302,17 +336,18 @@ impl Inbound {
         }
     }
 
-    /// Gives a message its receive. A claimed message is not `is_ordered`: it completes independently.
+    /// Gives a message its receive.
     pub fn match_message(
         &mut self,
         resources: &mut PairResources,
         sequence: u64,
         operation: OperationId,
         buffer: Box<dyn ReceiveBuffer>,
-        is_ordered: bool,
     ) {
+        let (predecessor, successor) = self.insert_match(sequence);
         let message = self.messages.get_mut(&sequence).expect("an unmatched message is retained");
         let envelope = message.envelope;
+        resources.arriving_payload_count -= message.count_arriving_payloads();
         let mut pieces = Pieces::new();
         let is_behind = matches!(message.destination, Destination::Deferred | Destination::Stored(Area::ReadAhead, _));
         if let Destination::Stored(area, stored) = &mut message.destination {
@@ -326,26 +361,50 @@ impl Inbound {
         } else if message.is_synchronous || matches!(message.destination, Destination::Deferred) {
             self.notices.push(Notice::Matched(sequence));
         }
-        let predecessor =
-            is_ordered.then(|| self.last_matches.insert((envelope.context, envelope.tag), sequence)).flatten();
         let (buffer, has_predecessor) =
             (MatchedBuffer::new(buffer, envelope, message.missing.is_empty()), predecessor.is_some());
-        message.destination = Destination::Matched { operation, buffer, has_predecessor, successor: None };
+        message.destination = Destination::Matched { operation, buffer, has_predecessor, successor };
         if !pieces.is_empty() {
             message.start_store(resources, sequence, pieces);
         }
         self.record_consumption(sequence);
-        if let Some(Message { destination: Destination::Matched { successor, .. }, .. }) =
-            predecessor.and_then(|predecessor| self.messages.get_mut(&predecessor))
-        {
-            *successor = NonZeroU64::new(sequence);
-        }
         self.storage.remove_deferred(resources, sequence);
         self.complete_messages(resources, sequence);
         for _ in 0..if is_behind { READ_AHEAD_MESSAGE_COUNT } else { 0 } {
             let Some((next_sequence, _)) = self.storage.find_deferred(sequence) else { break };
             self.try_request_message(resources, Area::ReadAhead, next_sequence);
         }
+    }
+
+    /// Enters the message `sequence` into the completion order of its channel, and returns its neighbors there.
+    #[inline]
+    fn insert_match(&mut self, sequence: u64) -> (Option<u64>, Option<NonZeroU64>) {
+        let Envelope { context, tag, .. } = self.messages[&sequence].envelope;
+        let (predecessor, successor) = match self.last_matches.insert((context, tag), sequence) {
+            // Only a claimed message gets its receive after a later one of its channel.
+            Some(last) if last > sequence => {
+                self.last_matches.insert((context, tag), last);
+                let is_neighbor = |(_, message): &(u64, &Message)| {
+                    matches!(message.destination, Destination::Matched { .. })
+                        && (message.envelope.context, message.envelope.tag) == (context, tag)
+                };
+                let predecessor = self.messages.range(..sequence).filter(is_neighbor).last();
+                let successor = self.messages.range(sequence..).find(is_neighbor);
+                (predecessor.map(|(sequence, _)| sequence), successor.map(|(sequence, _)| sequence))
+            }
+            last => (last, None),
+        };
+        if let Some(Message { destination: Destination::Matched { successor, .. }, .. }) =
+            predecessor.and_then(|predecessor| self.messages.get_mut(&predecessor))
+        {
+            *successor = NonZeroU64::new(sequence);
+        }
+        if let Some(Message { destination: Destination::Matched { has_predecessor, .. }, .. }) =
+            successor.and_then(|successor| self.messages.get_mut(&successor))
+        {
+            *has_predecessor = true;
+        }
+        (predecessor, successor.and_then(NonZeroU64::new))
     }
 
     /// Stores the deferred message with `sequence` in `area`, and returns whether it fits. Otherwise its receive would wait
@@ -362,6 +421,7 @@ impl Inbound {
         }
         self.notices.push(if payload.is_some() { Notice::Delivered(sequence) } else { Notice::Matched(sequence) });
         message.destination = Destination::Stored(area, Pieces::from_iter(payload.map(|payload| (0, payload.into()))));
+        resources.arriving_payload_count += message.count_arriving_payloads();
         self.storage.remove_deferred(resources, sequence);
         true
     }
@@ -387,7 +447,9 @@ impl Inbound {
     }
 
     fn remove_message(&mut self, resources: &mut PairResources, sequence: u64, error: Option<&Error>) {
-        let Some(Message { envelope, destination, .. }) = self.messages.remove(&sequence) else { return };
+        let Some(message) = self.messages.remove(&sequence) else { return };
+        resources.arriving_payload_count -= message.count_arriving_payloads();
+        let Message { envelope, destination, .. } = message;
         self.storage.remove_deferred(resources, sequence);
         match destination {
             Destination::Matched { operation, buffer, .. } => {
@@ -418,6 +480,15 @@ impl Inbound {
         self.record_consumption(sequence);
         self.rejected.insert(sequence..sequence + 1);
         self.notices.push(Notice::Rejected(sequence));
+    }
+
+    /// Consumes the cancellation `sequence`, which permits the message `cancelled_sequence` to stay unreceived.
+    pub fn apply_cancellation(&mut self, resources: &mut PairResources, sequence: u64, cancelled_sequence: u64) {
+        if let Some(message) = self.messages.get_mut(&cancelled_sequence) {
+            message.is_buffered = true;
+        }
+        self.remove_message(resources, sequence, None);
+        self.record_consumption(sequence);
     }
 
     pub fn fail_messages(&mut self, resources: &mut PairResources, error: &Error) {

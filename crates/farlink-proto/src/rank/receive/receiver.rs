@@ -7,11 +7,11 @@ use crate::rank::api::{ClaimedMessage, Error, OperationId, RankEvent, ReceiveBuf
 use crate::rank::membership::run_state::RunState;
 use crate::rank::pair_table::PairTable;
 use crate::rank::receive::arrival::Arrival;
-use crate::rank::receive::inbound::Inbound;
-use crate::rank::receive::matching::{Match, Matching};
+use crate::rank::receive::inbound::{Inbound, Order};
+use crate::rank::receive::matching::{FoundMessage, Match, Matching};
 use crate::rank::resources::PairResources;
 use crate::wire::routed::{Notice, Route, Selector, Transfer, locate_chunks};
-use crate::{Envelope, Frame, Pattern, RankSet, Time, UnreceivedMessages, WireError};
+use crate::{Envelope, Frame, Pattern, RankSet, Time, UnreceivedMessages, WireError, find_cancelled_sequence};
 
 /// While a peer has no credit, demands are repeated at this interval.
 pub(crate) const CREDIT_CHECK_INTERVAL: Duration = Duration::from_millis(250);
@@ -105,28 +105,86 @@ impl Receiver {
         request: ReceiveRequest,
     ) {
         let pattern = request.pattern;
-        if let Some(Match { source, sequence, operation, buffer }) =
-            self.matching.add_receive(operation, request, &mut pairs.resources.events)
-        {
-            self.update_inbound(pairs, source, |inbound, resources, _| {
-                inbound.match_message(resources, sequence, operation, buffer, true)
-            });
-            return pairs.request_deferred_messages();
+        if let Some(found) = self.matching.add_receive(pairs, operation, request) {
+            return self.apply_match(pairs, found);
         }
         self.send_requests(pairs);
         self.fail_unmatchable_receive(pairs, run_state, operation);
-        if self.has_blocked_peers() && self.matching.get_receive(operation).is_some() {
+        if self.has_blocked_peers()
+            && self.matching.get_receive(operation).is_some()
+            && !self.matching.selects_message(&pattern)
+        {
             self.demand_messages(pairs, pattern);
         }
     }
 
+    #[inline]
+    fn apply_match(&mut self, pairs: &mut PairTable, Match { source, sequence, operation, buffer }: Match) {
+        self.update_inbound(pairs, source, |inbound, resources, _| {
+            inbound.match_message(resources, sequence, operation, buffer)
+        });
+        pairs.request_deferred_messages();
+    }
+
+    #[inline]
+    fn match_held_messages(&mut self, pairs: &mut PairTable) {
+        while let Some(found) = self.matching.poll_held_match(pairs) {
+            self.apply_match(pairs, found);
+        }
+    }
+
+    /// Examines every held message, and makes a probe that waits for a payload repeat its call.
+    pub fn retry_held_messages(&mut self, pairs: &mut PairTable) {
+        self.matching.retry_held_messages();
+        self.match_held_messages(pairs);
+        self.matching.wake_probe(pairs);
+    }
+
+    /// Takes one step toward the match of the first message that `pattern` selects, without regard to payloads. Returns
+    /// whether that message was held.
+    fn force_match(&mut self, pairs: &mut PairTable, pattern: &Pattern) -> bool {
+        let Some(found) = self.matching.force_match(pairs, pattern) else { return false };
+        found.into_iter().for_each(|found| self.apply_match(pairs, found));
+        self.match_held_messages(pairs);
+        true
+    }
+
+    /// Matches the receive `operation` if a message is held for it. Returns its pattern if it remains unmatched.
+    fn force_receive(&mut self, pairs: &mut PairTable, operation: OperationId) -> Option<Pattern> {
+        loop {
+            let pattern = self.get_pattern(operation)?;
+            if !self.force_match(pairs, &pattern) {
+                return Some(pattern);
+            }
+        }
+    }
+
+    /// Accepts the verified chunks of a frame. Returns `None` if its pair has failed.
+    pub fn accept_chunks(&mut self, pairs: &mut PairTable, arrival: Arrival) -> Option<Result<(), WireError>> {
+        let peer = arrival.route.source;
+        let segments = if self.matching.awaits_payloads() { &arrival.segments[..] } else { &[] };
+        let unmatched = segments.iter().filter(|arrived| !arrived.is_matched);
+        let record_count = unmatched.inspect(|arrived| self.matching.record_segment(peer, &arrived.segment)).count();
+        let had_arriving_payloads = pairs.resources.arriving_payload_count > 0;
+        let result = pairs.update_pair(peer, |pair, resources| pair.accept_chunks(resources, arrival));
+        if record_count > 0 {
+            if had_arriving_payloads && pairs.resources.arriving_payload_count == 0 && pairs.has_deferred_messages() {
+                self.matching.retry_held_messages();
+            }
+            self.match_held_messages(pairs);
+            self.matching.wake_probe(pairs);
+        }
+        result
+    }
+
     pub fn cancel_receive(&mut self, pairs: &mut PairTable, operation: OperationId) {
         self.matching.fail_receive(operation, Error::Cancelled, &mut pairs.resources.events);
+        self.match_held_messages(pairs);
     }
 
     /// See [`RankEngine::request_cancellation`](crate::RankEngine::request_cancellation).
     pub fn request_cancellation(&mut self, pairs: &mut PairTable, operation: OperationId) -> bool {
-        let pattern = self.get_pattern(operation);
+        let pattern = self.force_receive(pairs, operation);
         let is_marked = pattern.is_some_and(|pattern| self.request_overtaken_messages(pairs, &pattern));
         if is_marked {
             self.marked_receives.insert(operation);
@@ -142,13 +200,30 @@ impl Receiver {
         }
     }
 
+    /// See [`RankEngine::lacks_payloads`](crate::RankEngine::lacks_payloads).
+    pub fn lacks_payloads(&mut self, pairs: &mut PairTable, pattern: &Pattern) -> bool {
+        let is_waiting = pattern.source.is_none() && self.matching.lacks_payloads(pairs, pattern);
+        self.send_requests(pairs);
+        is_waiting
+    }
+
+    /// Returns the message of a probe. If that depends on a held message, its receive matches first.
+    fn find_message(&mut self, pairs: &mut PairTable, pattern: &Pattern) -> Option<FoundMessage> {
+        loop {
+            let message = self.matching.probe_message(pairs, pattern);
+            if message.is_some() || !self.force_match(pairs, pattern) {
+                return message;
+            }
+        }
+    }
+
     pub fn probe_message(
         &mut self,
         pairs: &mut PairTable,
         run_state: &RunState,
         pattern: &Pattern,
     ) -> Result<Option<Envelope>, Error> {
-        if let Some((_, envelope, _)) = self.matching.probe_message(pattern, &mut pairs.resources.events) {
+        if let Some((_, envelope, _)) = self.find_message(pairs, pattern) {
             return Ok(Some(envelope));
         }
         self.send_requests(pairs);
@@ -161,8 +236,7 @@ impl Receiver {
     }
 
     pub fn claim_message(&mut self, pairs: &mut PairTable, pattern: &Pattern) -> Option<ClaimedMessage> {
-        let claimed = self.matching.claim_message(pattern, &mut pairs.resources.events);
-        claimed.map(|(envelope, sequence)| ClaimedMessage { envelope, sequence })
+        self.find_message(pairs, pattern).map(|message| self.matching.claim_message(message))
     }
 
     /// Returns the pattern of the receive `operation`, unless it has matched.
@@ -199,7 +273,7 @@ impl Receiver {
             Error::Truncated { envelope, capacity }
         } else if self.matching.release_claim(envelope.source, sequence) {
             self.update_inbound(pairs, envelope.source, |inbound, resources, _| {
-                inbound.match_message(resources, sequence, operation, buffer, false);
+                inbound.match_message(resources, sequence, operation, buffer);
             });
             return pairs.request_deferred_messages();
         } else {
@@ -211,7 +285,8 @@ impl Receiver {
     /// Cancels the unmatched receives.
     pub fn cancel_receives(&mut self, pairs: &mut PairTable) {
         for operation in self.list_operations() {
-            self.matching.fail_receive(operation, Error::Cancelled, &mut pairs.resources.events);
+            self.force_receive(pairs, operation);
+            self.cancel_receive(pairs, operation);
         }
     }
 
@@ -234,6 +309,7 @@ impl Receiver {
         for operation in self.list_operations() {
             self.fail_unmatchable_receive(pairs, run_state, operation);
         }
+        self.retry_held_messages(pairs);
         self.retry_cancellations(pairs);
         pairs.resources.events.push_back(RankEvent::ProbeChanged);
     }
@@ -241,7 +317,10 @@ impl Receiver {
     /// Gives the peers without credit what has become free, and repeats the demands.
     pub fn run_credit_timer(&mut self, pairs: &mut PairTable) {
         let mut selectors_by_source = BTreeMap::<_, BTreeSet<_>>::new();
-        for Pattern { source, context, tag } in self.iter_receives().map(|request| request.pattern) {
+        let mut patterns = Vec::from_iter(self.iter_receives().map(|request| request.pattern));
+        // A receive with a held message needs no further envelope.
+        patterns.retain(|pattern| !self.matching.awaits_payloads() || !self.matching.selects_message(pattern));
+        for Pattern { source, context, tag } in patterns {
             selectors_by_source.entry(source).or_default().insert(Selector { context, tag });
         }
         for peer in std::mem::take(&mut self.blocked_peers) {
@@ -263,6 +342,14 @@ impl Receiver {
     }
 
     fn fail_unmatchable_receive(&mut self, pairs: &mut PairTable, run_state: &RunState, operation: OperationId) {
+        if self.matching.awaits_payloads()
+            && self
+                .matching
+                .get_receive(operation)
+                .is_some_and(|request| run_state.find_closed_source(request).is_some())
+        {
+            self.force_receive(pairs, operation);
+        }
         let Some(request) = self.matching.get_receive(operation) else { return };
         let source = request.pattern.source;
         let result = run_state.check_sources(&request.pattern, request.group.as_deref());
@@ -277,6 +364,9 @@ impl Receiver {
     }
 
     fn reject_unmatched_messages(&mut self, pairs: &mut PairTable) {
+        if self.matching.awaits_payloads() {
+            self.list_operations().into_iter().for_each(|operation| _ = self.force_receive(pairs, operation));
+        }
         let mut unreceived = std::mem::take(&mut self.unreceived);
         for (peer, sequence) in self.matching.remove_messages(|_| true) {
             self.update_inbound(pairs, peer, |inbound, resources, _| {
@@ -288,17 +378,30 @@ impl Receiver {
 
     /// Passes the envelopes of `peer` that may match by now to matching.
     fn match_envelopes(&mut self, pairs: &mut PairTable, peer: u32) {
+        let is_closed = self.is_closed;
         self.update_inbound(pairs, peer, |inbound, resources, matching| {
             while let Some(message) = inbound.take_next_envelope() {
-                if let Some(Match { sequence, operation, buffer, .. }) =
-                    matching.add_message(message, &mut resources.events)
+                let (sequence, envelope, order) = &message;
+                let sequence = *sequence;
+                // A finalizing rank may have rejected the cancelled message, and an early cancellation may precede it.
+                if let Some(cancelled_sequence) = find_cancelled_sequence(sequence, envelope)
+                    && !(is_closed || matches!(order, Order::Early(_)))
                 {
-                    inbound.match_message(resources, sequence, operation, buffer, true);
+                    matching.early.remove_message(peer, sequence);
+                    inbound.apply_cancellation(resources, sequence, cancelled_sequence);
+                    continue;
+                }
+                let has_payload = || is_closed || inbound.has_payload(sequence) == Some(true);
+                if let Some(Match { sequence, operation, buffer, .. }) =
+                    matching.add_message(message, has_payload, &mut resources.events)
+                {
+                    inbound.match_message(resources, sequence, operation, buffer);
                 }
             }
             matching.early.record_arrivals(peer, inbound.get_received_end(), &mut resources.events);
         });
         pairs.request_deferred_messages();
+        self.match_held_messages(pairs);
         self.send_requests(pairs);
         self.retry_cancellations(pairs);
         if self.is_closed {

@@ -85,6 +85,11 @@ impl Storage {
         }
     }
 
+    /// Returns whether the message with `sequence` is stored once it fits.
+    pub fn is_deferred(&self, sequence: u64) -> bool {
+        self.deferred.contains_key(&sequence)
+    }
+
     /// Returns the sequence number and the length of the first deferred message from `start_sequence`.
     pub fn find_deferred(&self, start_sequence: u64) -> Option<(u64, u64)> {
         self.deferred.range(start_sequence..).next().map(|(sequence, length)| (*sequence, *length))

@@ -1,9 +1,13 @@
 //! Receives and unmatched messages of all peers.
 
+mod held;
+
 use std::collections::{BTreeSet, VecDeque};
 
+use self::held::HeldMessages;
 use crate::defect::Defect;
-use crate::rank::api::{Claim, Error, OperationId, RankEvent, ReceiveBuffer, ReceiveRequest};
+use crate::rank::api::{Claim, ClaimedMessage, Error, OperationId, RankEvent, ReceiveBuffer, ReceiveRequest};
+use crate::rank::pair_table::PairTable;
 use crate::rank::receive::early_matcher::EarlyMatcher;
 use crate::rank::receive::inbound::Order;
 use crate::waits::MessageQueues;
@@ -19,11 +23,15 @@ pub(crate) struct Match {
     pub buffer: Box<dyn ReceiveBuffer>,
 }
 
+/// The id, the envelope and the sequence number of an unmatched message.
+pub(crate) type FoundMessage = (u64, Envelope, u64);
+
 #[derive(Default)]
 pub(crate) struct Matching {
     /// Holds each message's sequence number.
     matcher: Matcher<ReceiveRequest, u64>,
     pub early: EarlyMatcher,
+    held: HeldMessages,
     /// Messages that a matched probe has removed from matching, as `(source, sequence)`.
     claimed: BTreeSet<(u32, u64)>,
     next_message_id: u64,
@@ -67,23 +75,28 @@ impl Matching {
     /// Returns the match of a new receive. Without one, the receive is posted or has failed.
     pub fn add_receive(
         &mut self,
+        pairs: &mut PairTable,
         operation: OperationId,
         request: ReceiveRequest,
-        events: &mut VecDeque<RankEvent>,
     ) -> Option<Match> {
-        let Some((id, envelope, sequence)) = self.probe_message(&request.pattern, events) else {
+        let Some((id, envelope, sequence)) = self.find_available_message(pairs, &request.pattern) else {
+            if (request.pattern.source.is_none() || !self.held.is_empty()) && self.selects_message(&request.pattern) {
+                self.held.add_pattern(&request.pattern);
+            }
             self.matcher.insert_receive(operation.0, request.pattern, request);
             return None;
         };
-        let buffer = accept_message((operation, request), envelope, events)?;
+        let buffer = accept_message((operation, request), envelope, &mut pairs.resources.events)?;
         self.remove_message(id, envelope.source, sequence);
         Some(Match { source: envelope.source, sequence, operation, buffer })
     }
 
-    /// Returns the match of a new or promoted message. Without one, the message is stored.
+    /// Returns the match of a new or promoted message. Without one, the message is stored. `has_payload` tells whether a
+    /// receive from any source may match it at once.
     pub fn add_message(
         &mut self,
         (sequence, envelope, order): (u64, Envelope, Order),
+        has_payload: impl Fn() -> bool,
         events: &mut VecDeque<RankEvent>,
     ) -> Option<Match> {
         let (source, key) = (envelope.source, (envelope.source, sequence));
@@ -94,16 +107,20 @@ impl Matching {
             // A probe has claimed the message.
             Order::Promoted => return None,
         };
-        while let Some((id, request)) = self.matcher.find_receive(&envelope) {
+        while let Some((id, &ReceiveRequest { pattern, .. })) = self.matcher.find_receive(&envelope) {
+            let has_predecessor = !self.held.is_empty() && self.find_first_message(&pattern, source).is_some();
             if let Some(overtaking) = &overtaking {
-                if !self.early.check_new_message(&request.pattern, key, overtaking) {
+                if !self.early.check_new_message(&pattern, key, overtaking, has_predecessor) {
                     break;
                 }
                 self.early.record_observation(key, overtaking, events);
+            } else if has_predecessor || (pattern.source.is_none() && !has_payload()) {
+                self.hold_message(&envelope);
+                break;
             }
             self.matcher.peek_receive(PREFETCH_DISTANCE).inspect(|next| farlink_codec::prefetch_value(&*next.buffer));
-            let (operation, request) =
-                (OperationId(id), self.matcher.remove_receive(id).expect("the receive is posted"));
+            let operation = OperationId(id);
+            let request = self.remove_receive(operation).expect("the receive is posted");
             if let Some(buffer) = accept_message((operation, request), envelope, events) {
                 return Some(Match { source, sequence, operation, buffer });
             }
@@ -112,7 +129,10 @@ impl Matching {
         let id = if Defect::MatchOutOfOrder.is_active() { !self.next_message_id } else { self.next_message_id };
         match overtaking {
             Some(overtaking) => self.early.insert_message(id, envelope, sequence, overtaking),
-            None => self.matcher.insert_message(id, envelope, sequence),
+            None => {
+                self.matcher.insert_message(id, envelope, sequence);
+                self.held.add_source(source);
+            }
         }
         if !matches!(events.back(), Some(RankEvent::ProbeChanged)) {
             events.push_back(RankEvent::ProbeChanged);
@@ -120,23 +140,25 @@ impl Matching {
         None
     }
 
+    #[inline]
+    fn remove_receive(&mut self, operation: OperationId) -> Option<ReceiveRequest> {
+        self.matcher.remove_receive(operation.0).inspect(|request| self.held.record_receive_removal(&request.pattern))
+    }
+
     /// Completes an unmatched receive with `error`.
     pub fn fail_receive(&mut self, operation: OperationId, error: Error, events: &mut VecDeque<RankEvent>) {
-        if let Some(ReceiveRequest { buffer, .. }) = self.matcher.remove_receive(operation.0) {
+        if let Some(ReceiveRequest { buffer, .. }) = self.remove_receive(operation) {
             events.push_back(RankEvent::ReceiveCompleted { operation, result: Err(error), buffer });
         }
     }
 
-    /// Returns the id, the envelope and the sequence number of the message that a new receive with `pattern` would match.
-    pub fn probe_message(
-        &mut self,
-        pattern: &Pattern,
-        events: &mut VecDeque<RankEvent>,
-    ) -> Option<(u64, Envelope, u64)> {
-        if let Some((id, envelope, sequence)) = self.matcher.find_message(pattern) {
-            return Some((id, envelope, *sequence));
-        }
-        self.early.probe_message(pattern, |envelope| self.matcher.find_receive(envelope).is_some(), events)
+    /// Returns the message that a new receive with `pattern` would match. If none is available, that is the oldest, unless
+    /// it is held.
+    pub fn probe_message(&mut self, pairs: &mut PairTable, pattern: &Pattern) -> Option<FoundMessage> {
+        let message = self.find_available_message(pairs, pattern).or_else(|| {
+            self.find_message(pattern).filter(|(_, envelope, _)| self.matcher.find_receive(envelope).is_none())
+        });
+        message.inspect(|message| self.record_probe(pattern, message))
     }
 
     fn remove_message(&mut self, id: u64, source: u32, sequence: u64) {
@@ -145,11 +167,10 @@ impl Matching {
         }
     }
 
-    pub fn claim_message(&mut self, pattern: &Pattern, events: &mut VecDeque<RankEvent>) -> Option<(Envelope, u64)> {
-        let (id, envelope, sequence) = self.probe_message(pattern, events)?;
+    pub fn claim_message(&mut self, (id, envelope, sequence): FoundMessage) -> ClaimedMessage {
         self.remove_message(id, envelope.source, sequence);
         self.claimed.insert((envelope.source, sequence));
-        Some((envelope, sequence))
+        ClaimedMessage { envelope, sequence }
     }
 
     /// Returns whether the claim was still valid.
