@@ -80,6 +80,8 @@ Bugs:
 - [Control messages of up to 8 KiB leave the queues of bulk data](control-queues.md)
 - [A stream of inline payloads exceeded its pair's control window](bug-inline-backlog.md)
 - [A wildcard receive stopped site-local traffic for a whole outage](bug-wildcard-waits-for-overtaken-messages.md)
+- [A wildcard receive waited through an outage for a remote payload](bug-wildcard-waits-for-payload.md)
+- [`MPI_Mrecv` completed before an earlier receive of its channel](bug-matched-receive-order.md)
 - [A failed scope waited for a whole outage](bug-scope-waits-for-matched-receive.md)
 - [A blocking probe slept forever after a matched message had used the last credit](bug-probe-sleeps-at-last-credit.md)
 - [Small messages between many pairs flooded links and relays](bug-control-lane-flood.md)
@@ -159,7 +161,9 @@ Bugs:
 - [150,000 posted receives deadlocked at the envelope limit](bug-many-posted-receives.md)
 - [Short site-local sends need a rendezvous beside unreceived fields](bug-no-push-credit-beside-fields.md)
 - [Each path had its own `receive_buffer`, and a local message could use only 2/3 of it](bug-one-receive-buffer.md)
-- [Copies for another site make a site-local send wait during an outage](bug-outage-fills-send-buffer.md)
+- [Copies for another site made a site-local send wait during an outage](bug-outage-fills-send-buffer.md)
+- [Each cancellation of a long send kept an envelope at its receiver](bug-cancellation-leaks-an-envelope.md)
+- [A scan kept one operand for each round](bug-scan-keeps-an-operand-for-each-round.md)
 - [Probes behind the envelope limit are slow](bug-slow-probes-at-envelope-limit.md)
 - [A relay exceeded a small `relay_memory`](bug-small-relay-memory.md)
 - [A receive into a write-protected buffer killed the rank](bug-tracked-receive-buffer.md)

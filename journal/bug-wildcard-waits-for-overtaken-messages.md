@@ -31,9 +31,11 @@ those envelopes arrived, or they exceed the envelope limit. Options that were co
 | Hold an early message while it overlaps a pattern that the program has probed before | The first probe still waits, and one `MPI_ANY_TAG` probe at the start would end overtaking for the run |
 | Show a message only after all earlier envelopes | That is the design without overtaking: control messages wait for the envelope credit, for 1.9 s beside small fields |
 
-An independent, model-run test of this change found a second remainder. A wildcard that selects the fields themselves matches an envelope that has run ahead, and then waits for its payload through the outage
-(`known_issue_wildcard_receive_matches_an_envelope_whose_payload_is_cut_off`). Long messages always had that, and envelopes that run ahead extend it to small fields. Preferring site-local messages would not suffice, because
-a receive that is posted before its site-local message still matches the envelope. A fix must keep such envelopes from wildcard receives until their payloads arrive.
+No option can close this case. The receiver cannot know the overtaken envelopes without the link, and no header of bounded length describes them. So one of three promises must give way:
+probes see earlier messages, probes do not depend on the link, or control messages pass a backlog. Holding an early message for the patterns that the program has polled would exchange the second for the third and for the envelope limit,
+and still not cover the first probe. It has not been built.
+
+An independent, model-run test of this change found [a second remainder](bug-wildcard-waits-for-payload.md): a wildcard that selects the fields themselves waited for their payloads.
 
 **Cost.** Behind a control message, the envelope of each small field travels twice, at about 7 bytes. [The entry on control messages](bug-control-message-behind-fields.md) has the measurements. The protocol has two new notices.
 
