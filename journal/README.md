@@ -543,6 +543,9 @@ Bugs:
 - [The supervisor exited when it could not spawn the next relay](bug-supervisor-spawn-failure.md)
 - [The memory limit of a co-mounted control group was missed](bug-co-mounted-control-group.md)
 - [Unauthenticated QUIC handshakes took a relay to 940 MiB](bug-quic-handshake-flood.md)
+- [An extreme reading started no drain](bug-extreme-reading-starts-no-drain.md)
+- [A relay accepted a `relay_memory` that it could not keep](bug-relay-memory-below-the-process.md)
+- [Whoever could write the job file could run commands as the relay's user](bug-writable-job-file-runs-commands.md)
 
 ## Operator commands, metrics and alerts
 
@@ -557,7 +560,9 @@ Bugs:
 - [`status` gave the previous run's success after a refused submission](bug-status-after-a-refused-submission.md)
 - [The documented replacement of a gateway ended a named run](bug-status-ignores-named-runs.md)
 - [Two runs proceeded under one name](bug-two-runs-under-one-name.md)
+- [A duplicate with other rank counts failed the waiting submission](bug-duplicate-with-other-rank-counts.md)
 - [`drain` and `check` approved a relay that could not carry the job's chunks](bug-route-test-uses-short-frames.md)
+- [`drain` exceeded its `--timeout`](bug-drain-exceeds-its-timeout.md)
 - [A gateway that corrupted payload was invisible](bug-corruption-is-invisible.md)
 - [Two alerts missed named runs](bug-metrics-of-named-runs.md)
 - [Late ranks made the relays send gigabits of statuses](bug-statuses-of-late-ranks.md)

@@ -14,5 +14,8 @@
 
 **Test.** `nat_with_a_name_that_also_has_a_native_ipv6_address`.
 
-**Open.** With `ip_nonlocal_bind`, the bind of the public address succeeds: `known_issue_relay_behind_nat_binds_the_public_address_with_ip_nonlocal_bind`. No fix has
-been tried. One must tell that address from a floating address that the gateway gets later.
+**With `ip_nonlocal_bind`,** the bind of the public address succeeded, so the relay never tried the wildcard. It now asks `getifaddrs` whether `wan_address` is on an interface (`nat_with_ip_nonlocal_bind`).
+A floating address that the gateway gets later works with the wildcard too. If the wildcard's port is in use, the relay binds that address after 2 s.
+The source address of a connected UDP socket was the first idea, and was dropped: for a secondary address it is the primary one.
+
+**Open.** With one port number, NAT forwards to the very socket on which ranks connect, and a connection gets its network from its listener. No fix was tried.

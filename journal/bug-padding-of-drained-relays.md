@@ -1,4 +1,4 @@
-# `check` exceeds `max_rate` beside drained relays (open)
+# `check` exceeds `max_rate` beside drained relays
 
 **Found by** an independent, model-run test of the operator's tools.
 
@@ -6,6 +6,6 @@
 
 **Cause.** Read from the code: a drained relay sends padding too, while its siblings have divided the whole rate among themselves.
 
-**Open.** No fix was tried.
+**Fix.** A draining relay sends no requested padding while a connected sibling serves that link. If all of a site's relays drain, they share the rate as before, so `check` still measures it.
 
-**Test.** `known_issue_padding_of_drained_relays_exceeds_max_rate`, in virtual time.
+**Test.** `padding_stays_within_max_rate_whichever_relays_are_drained`, in virtual time. With one of four relays drained, the sum had been 1.16 times `max_rate`.

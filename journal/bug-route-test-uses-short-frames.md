@@ -12,17 +12,23 @@ A relay whose ranks have [reported a corrupt frame](bug-corruption-is-invisible.
 
 | Option | Result |
 | --- | --- |
-| A short sealed frame | Not built. Receivers bound the number of sections by their least length |
+| A short sealed frame | Built later, for slow links; see below |
 | 32 KiB on every link | It takes 4 s at 64 kbps, and [9,216 bytes already took that link down](route-table.md) |
 | 32 KiB only above an estimate of 13 Mbps | On busy cores, a short slow period left an idle link with an estimate below 32 Mbps for over a minute, in 1 of 5 runs |
 | Count closed streams | Not needed. I expected the firewall to push the link into its slow state, and so back to short test frames. With both ports behind it the link stayed fast, and all eight paths were reported |
 | Only the ranks' reports | An idle job gives none, and a drain usually falls between two exchanges |
 
 **Cost.** 32 KiB instead of at most 9 kB for each pair of relays and test. On a faulty path, the test closes a stream twice a second for 8 s.
-Behind such a firewall, `check` now fails from 13 Mbps on, although chunks are sealed only from about 130 Mbps for each relay.
+Behind such a firewall, `check` now fails unless `max_rate` is below 13 Mbps, although chunks are sealed only from about 130 Mbps for each relay.
 
 **Limit.** The test between a rank and its relay still has 9,216 bytes, so it misses such a firewall within a site.
-A second independent, model-run test found two more, which are open and have no test yet. While the link was slowed to 0.5 to 2 Mbps, the frame was not sealed, and `drain` approved a stop that ended the job in 5 of 6 runs;
-keeping the last sealed result might close that. And a rank blames the relay that *delivered* a corrupt frame, so one faulty relay made `drain` refuse a safe stop at the other site, in 3 of 3 runs. The previous release approved it.
+
+**Two more,** from a second independent, model-run test:
+
+- While the link was slowed to 0.5 to 2 Mbps, the frame was not sealed, and `drain` approved a stop that ended the job in 5 of 6 runs. A test frame of any length is now sealed, unless `max_rate` rules sealed chunks out.
+  Receivers accept short sections; their bound on the number of sections is a constant, and stays. Keeping the last sealed result would not help a relay whose first test falls into the slow period.
+  Test: `path_that_damages_only_sealed_payloads_is_no_route_while_the_link_is_slow`.
+- A rank blames the relay that *delivered* a corrupt frame, so one faulty relay made `drain` refuse a safe stop at the other site, in 3 of 3 runs. The blame no longer counts if one peer fails its test toward every relay of the site, and all of those deliver
+  corrupt frames. A relay that alone delivers them is still no route. Test: `corruption_that_a_faulty_peer_explains_excludes_no_relay`.
 
 **Tests.** `path_that_damages_only_sealed_payloads_is_no_route`, `relay_that_damages_its_output_is_no_route_while_the_job_is_idle`.

@@ -11,7 +11,7 @@ A rank that returns after `failure_timeout` is refused if another run has begun 
 
 **The first fix was incomplete,** as a second independent, model-run test showed. A slot that had been in use since its last run, as in a chain, was exempt from every conflict. And two waiting submissions could both join
 in the 5 s that their conflict takes. Only an open run now exempts a slot, and a new rank waits while ranks of the other slot do
-(`submission_with_other_rank_counts_does_not_join_beside_the_next_submission_of_a_chain`). If both keep waiting, both are refused, as before.
+(`submission_with_other_rank_counts_does_not_join_beside_the_next_submission_of_a_chain`). The [later one is then refused](bug-duplicate-with-other-rank-counts.md).
 
 **Limit.** Two complete submissions that reach the relays within milliseconds of each other can still both join. A relay that restarts during the pause does not learn of the silent slot. One relay of any site that knows it suffices, because its refusal holds the join.
 

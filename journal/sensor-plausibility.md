@@ -34,5 +34,7 @@ Each of these counts as a failure of the source. An explicit `range` replaces th
 | A faulty `hwmon` channel | Its `_fault` attribute is 1. A fan's reading still counts if it shows the failure |
 | One of several chips fails | The others can raise an alarm, but cannot clear one |
 
+Such a failure never ends an alarm, but [some start one](bug-extreme-reading-starts-no-drain.md).
+
 An `hwmon` reading is the worst value among the chips of that name. A source may yield at most 4 KiB, and `interval` ranges from 1 ms to 1 h. Replace a `file` by renaming another onto it.
 No sensor can delay forwarding or another sensor. After each reading, and when the relay stops or crashes, whatever is left of a command's process group is killed.

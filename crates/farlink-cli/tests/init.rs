@@ -1,6 +1,8 @@
 //! `farlink init` and `farlink completions`.
 
+use std::ffi::OsStr;
 use std::fs;
+use std::os::unix::ffi::OsStrExt;
 use std::path::Path;
 use std::process::{Command, Output};
 
@@ -83,5 +85,17 @@ fn equal_lan_hosts_of_two_sites_share_ports_unless_they_are_one_machine() {
         );
         let relay = &Job::load(directory.path().join("job.toml")).unwrap().relays[1];
         assert_eq!([relay.lan_address.get_port(), relay.wan_address.get_port()], expected_ports, "{first} {second}");
+    }
+}
+
+#[test]
+fn job_file_with_an_unusual_name_loads_or_is_not_written() {
+    for (name, is_valid) in [(&b"a\\b.toml"[..], true), (b"a'\"\\n.toml", true), (b"a\xff.toml", false)] {
+        let directory = TempDir::new().unwrap();
+        let path = directory.path().join(OsStr::from_bytes(name));
+        let output =
+            Command::new(env!("CARGO_BIN_EXE_farlink")).args(["init", "--config"]).arg(&path).output().unwrap();
+        assert_eq!([output.status.success(), path.exists()], [is_valid; 2], "{output:?}");
+        assert_eq!(Job::load(&path).and_then(|job| Secret::load(job.secret_file)).is_ok(), is_valid);
     }
 }

@@ -1,6 +1,8 @@
 //! Errors that name a file, a line and a cause.
 
 use std::fmt;
+use std::fs::{File, Metadata};
+use std::io::Read;
 use std::ops::Range;
 use std::path::{Path, PathBuf};
 
@@ -48,8 +50,15 @@ impl fmt::Display for ConfigError {
 
 /// Reads a UTF-8 text file.
 pub fn read_text(path: impl AsRef<Path>) -> Result<String, ConfigError> {
-    let bytes = std::fs::read(&path).map_err(|error| ConfigError::new(error).with_path(&path))?;
-    String::from_utf8(bytes).map_err(|error| {
+    read_text_with_metadata(path).map(|(text, _)| text)
+}
+
+/// Like [`read_text`], with the metadata of the file that was read, even if another replaces it meanwhile.
+pub(crate) fn read_text_with_metadata(path: impl AsRef<Path>) -> Result<(String, Metadata), ConfigError> {
+    let mut bytes = Vec::new();
+    let result = File::open(&path).and_then(|mut file| file.read_to_end(&mut bytes).and_then(|_| file.metadata()));
+    let metadata = result.map_err(|error| ConfigError::new(error).with_path(&path))?;
+    String::from_utf8(bytes).map(|text| (text, metadata)).map_err(|error| {
         let valid_text = String::from_utf8_lossy(&error.as_bytes()[..error.utf8_error().valid_up_to()]);
         let span = valid_text.len()..valid_text.len();
         ConfigError::from_span(&valid_text, span, "invalid UTF-8; save the file with the UTF-8 encoding")

@@ -27,6 +27,7 @@ pub mod machine_memory;
 mod named_run;
 mod node_share;
 pub mod preload;
+mod relay_job;
 mod secret;
 mod sensor;
 mod trusted_path;

@@ -114,7 +114,16 @@ impl Alarm {
 
     /// Takes the next reading, and returns the level after it. The level falls only to `Normal`.
     pub fn handle_reading(&mut self, reading: f64) -> AlarmLevel {
-        let Thresholds { clear, warning, critical } = self.thresholds;
+        self.update_level(reading, self.thresholds)
+    }
+
+    /// Like [`handle_reading`](Self::handle_reading) for an alarming reading that may be false, and so is never critical.
+    pub fn handle_suspect_reading(&mut self) -> AlarmLevel {
+        let critical = self.thresholds.compute_severity(f64::INFINITY);
+        self.update_level(self.thresholds.warning, Thresholds { critical, ..self.thresholds })
+    }
+
+    fn update_level(&mut self, reading: f64, Thresholds { clear, warning, critical }: Thresholds) -> AlarmLevel {
         let [reading, clear, warning, critical] =
             [reading, clear, warning, critical].map(|value| self.thresholds.compute_severity(value));
         let (is_confirming, next_level) = match self.level {

@@ -18,14 +18,11 @@ pub fn check_ancestors(directory: &Path) -> io::Result<()> {
 fn check_ancestors_for_user(directory: &Path, user_id: Uid) -> io::Result<()> {
     for ancestor in directory.ancestors() {
         let metadata = ancestor.metadata()?;
+        let (owner, mode) = (metadata.uid(), Mode::from_raw_mode(metadata.mode()));
         // The owner can change the mode, and is exempt from the sticky bit.
-        let owner = metadata.uid();
-        let has_trusted_owner = owner == 0 || owner == user_id.as_raw() || is_unmapped_user(owner);
-        let mode = Mode::from_raw_mode(metadata.mode());
-        let is_writable = || {
-            mode.contains(Mode::WOTH) || (mode.contains(Mode::WGRP) && !has_private_group(ancestor, &metadata, user_id))
-        };
-        if !has_trusted_owner || (!mode.contains(Mode::SVTX) && is_writable()) {
+        if !is_trusted_owner(owner, user_id)
+            || (!mode.contains(Mode::SVTX) && permits_other_writers(ancestor, &metadata, user_id))
+        {
             let (path, mode) = (ancestor.display(), mode.as_raw_mode());
             return Err(io::Error::other(format!(
                 "other users can rename the entries of {path} (owner {owner}, mode {mode:04o})"
@@ -33,6 +30,20 @@ fn check_ancestors_for_user(directory: &Path, user_id: Uid) -> io::Result<()> {
         }
     }
     Ok(())
+}
+
+/// Returns whether a user other than this one and root can write the file at `path`, which has `metadata`.
+pub(crate) fn is_writable_by_others(path: &Path, metadata: &Metadata) -> bool {
+    !is_trusted_owner(metadata.uid(), geteuid()) || permits_other_writers(path, metadata, geteuid())
+}
+
+fn is_trusted_owner(owner: u32, user_id: Uid) -> bool {
+    owner == 0 || owner == user_id.as_raw() || is_unmapped_user(owner)
+}
+
+fn permits_other_writers(path: &Path, metadata: &Metadata, user_id: Uid) -> bool {
+    let mode = Mode::from_raw_mode(metadata.mode());
+    mode.contains(Mode::WOTH) || (mode.contains(Mode::WGRP) && !has_private_group(path, metadata, user_id))
 }
 
 /// A user namespace shows the overflow id for every owner that it does not map, and the host's root is one of them.

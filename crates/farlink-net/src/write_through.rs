@@ -7,7 +7,6 @@ use std::sync::Arc;
 use farlink_proto::{ConnectionId, Engine, Frame, Lane, Time};
 
 use crate::connection::Connection;
-use crate::sealed::MIN_SEALED_LENGTH;
 use crate::shared::{Command, Shared};
 use crate::slot::Slot;
 use crate::stream::Scratch;
@@ -84,9 +83,9 @@ pub(crate) fn collect_frames(engine: &mut impl Engine, now: Time, id: Connection
     while batch_size < WRITE_BATCH_SIZE {
         let Some(frame) = engine.poll_frame(now, id) else { return false };
         // A write has at most one sealed payload.
-        batch_size = match frame.get_payload_length() {
-            ..MIN_SEALED_LENGTH => batch_size + frame.get_length(),
-            _ => WRITE_BATCH_SIZE - usize::from(frame.has_trailer()),
+        batch_size = match frame.needs_seal() {
+            false => batch_size + frame.get_length(),
+            true => WRITE_BATCH_SIZE - usize::from(frame.has_trailer()),
         };
         frames.push(frame);
     }

@@ -19,4 +19,4 @@ pub use descriptors::{DescriptorLimit, count_required_descriptors};
 pub use log_limit::LogRateLimiter;
 pub use relay::{Relay, RelayOptions, StartError};
 pub use sample::Sample;
-pub use sensor::{read_sensor, read_sensor_with_timeout, stop_sensor_commands};
+pub use sensor::{ReadError, read_sensor, read_sensor_with_timeout, stop_sensor_commands};

@@ -7,6 +7,8 @@ use std::time::{Duration, Instant};
 use farlink_config::{Address, BulkTransport, Relay};
 use farlink_net::Listener;
 use farlink_proto::Network;
+use nix::ifaddrs::getifaddrs;
+use nix::sys::socket::SockaddrStorage;
 
 use crate::StartError;
 
@@ -35,7 +37,11 @@ pub(crate) fn bind_listeners(
     // Debian and others map a machine's own name to 127.0.1.1, which no other machine could dial.
     let is_own_name = matches!(name, Address::Name { host, .. } if host != "localhost")
         && addresses.iter().all(|address| address.ip().is_loopback());
-    let result = match bind_local_addresses(if is_own_name && !is_explicit { &[] } else { &addresses }, network) {
+    let mut candidates = addresses.clone();
+    candidates.retain(|address| {
+        is_explicit || (!is_own_name && (network == Network::Lan || is_interface_address(address.ip())))
+    });
+    let result = match bind_local_addresses(&candidates, network) {
         // Behind NAT, the address that peers dial is on none of the gateway's interfaces.
         Err(error) if is_foreign_address(&error) && !is_explicit && (is_own_name || network == Network::Wan) => {
             tracing::info!(address = %name, "{side}_address is on no network interface; listening on all of them");
@@ -44,7 +50,10 @@ pub(crate) fn bind_listeners(
             } else {
                 Ipv6Addr::UNSPECIFIED.into()
             };
-            bind_local_addresses(&[(wildcard, name.get_port()).into()], network)
+            // With `ip_nonlocal_bind`, the address may be a floating one, which shares its port with other addresses.
+            bind_local_addresses(&[(wildcard, name.get_port()).into()], network).or_else(|error| {
+                bind_local_addresses(if is_own_name { &[] } else { &addresses }, network).map_err(|_| error)
+            })
         }
         result => result,
     };
@@ -69,6 +78,17 @@ pub(crate) fn bind_listeners(
         }
     }
     Ok(listeners)
+}
+
+/// A bind cannot tell that, because with `ip_nonlocal_bind` it succeeds for any address. Without a list, it must.
+fn is_interface_address(ip: IpAddr) -> bool {
+    let is_equal = |address: SockaddrStorage| {
+        address.as_sockaddr_in().is_some_and(|address| address.ip() == ip.to_canonical())
+            || address.as_sockaddr_in6().is_some_and(|address| address.ip() == ip)
+    };
+    ip.is_loopback()
+        || ip.is_unspecified()
+        || getifaddrs().map_or(true, |interfaces| interfaces.filter_map(|interface| interface.address).any(is_equal))
 }
 
 fn is_foreign_address(error: &io::Error) -> bool {

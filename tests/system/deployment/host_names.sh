@@ -136,6 +136,13 @@ start_relays_behind_nat() {
   start_relay atmosphere-1
 }
 
+# The setting applies only to the gateway's network namespace.
+test_nat_with_ip_nonlocal_bind() {
+  run_on ocean-gw1 sh -c 'echo 1 > /proc/sys/net/ipv4/ip_nonlocal_bind'
+  start_relays_behind_nat
+  wait_for_output '^HEALTHY: idle' run_farlink ocean-compute1 status --site ocean
+}
+
 test_nat_with_a_name_that_also_has_a_native_ipv6_address() {
   echo 'fd01::1 gw1.ocean.test' >> hosts
   start_relays_behind_nat

@@ -46,15 +46,6 @@ test_known_issue_kill_of_exec_is_not_reported_at_the_former_address_of_a_moved_n
   reject_output 'killed with its'
 }
 
-# The relay should listen on all interfaces. The setting applies only to the gateway's network namespace.
-test_known_issue_relay_behind_nat_binds_the_public_address_with_ip_nonlocal_bind() {
-  run_on ocean-gw1 sh -c 'echo 1 > /proc/sys/net/ipv4/ip_nonlocal_bind'
-  start_relays_behind_nat
-  wait_for_output '198.51.100.1:7401' run_on ocean-gw1 ss --tcp --listening --numeric
-  reject_output '0.0.0.0:7401'
-  wait_for_output '^STALLED' run_farlink ocean-compute1 status --site ocean
-}
-
 # The other site should reach the relay through IPv4 NAT, as it does with two port numbers.
 test_known_issue_relay_behind_nat_has_only_an_ipv6_listener_with_one_port_number() {
   echo 'fd01::1 gw1.ocean.test' >> hosts

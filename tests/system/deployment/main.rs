@@ -8,6 +8,7 @@ test_cases!(
     one_way_firewall,
     ipv6,
     nat,
+    nat_with_ip_nonlocal_bind,
     nat_with_a_name_that_also_has_a_native_ipv6_address,
     exit_is_reported_during_a_name_server_outage,
     duplicate_submission,
@@ -87,6 +88,5 @@ test_cases!(
     known_issue_replacement_ends_a_job_if_the_wide_area_name_moves_late,
     known_issue_kill_of_exec_is_not_reported_at_the_former_address_of_a_moved_name,
     known_issue_error_calls_a_rank_without_a_common_route_unheard,
-    known_issue_relay_behind_nat_binds_the_public_address_with_ip_nonlocal_bind,
     known_issue_relay_behind_nat_has_only_an_ipv6_listener_with_one_port_number
 );

@@ -1,13 +1,14 @@
 //! The rules of `deploy/alerts.yml`, evaluated by Prometheus's `promtool` on the metrics of real relays.
 
+use std::collections::BTreeMap;
 use std::fs;
 use std::process::Command;
 use std::time::Duration;
 
-use farlink_config::{Job, Secret};
+use farlink_config::{Job, Secret, Sensor, SensorSource, Thresholds};
 use farlink_net::OperatorClient;
 use farlink_proto::{Network, OperatorRequest};
-use rustix::process::Signal;
+use rustix::process::{Signal, kill_process};
 use serde_json::{Value, json};
 
 use crate::fixture::{Deployment, RelayProcess, TEST_TIMEOUT, assert_contains, expect_output, wait_until};
@@ -23,15 +24,23 @@ pub fn assert_alerts(relays: &[RelayProcess], name: &str, expected: &[Value]) {
 
 #[track_caller]
 pub fn assert_alerts_of_scrapes(scrapes: impl IntoIterator<Item = String>, name: &str, expected: &[Value]) {
-    let mut series = Vec::new();
-    for (index, scrape) in scrapes.into_iter().enumerate() {
-        for line in scrape.lines().filter(|line| line.starts_with("farlink_")) {
-            let (selector, value) = line.rsplit_once(' ').unwrap();
-            let (metric, labels) = selector.split_once('{').unwrap_or((selector, "}"));
-            let selector = format!("{metric}{{job=\"farlink\",instance=\"{index}\",{labels}");
-            series.push(json!({ "series": selector, "values": format!("{value} {value}") }));
-        }
-    }
+    let series = scrapes.into_iter().enumerate().flat_map(|(index, scrape)| list_samples(index, &scrape));
+    let series = series.map(|(selector, value)| json!({ "series": selector, "values": format!("{value} {value}") }));
+    assert_alerts_of_series(series.collect(), "1m", name, expected);
+}
+
+/// Returns the selector and the value of each series in the `scrape` of the target `index`.
+fn list_samples(index: usize, scrape: &str) -> Vec<(String, String)> {
+    let parse_line = |line: &str| {
+        let (selector, value) = line.rsplit_once(' ').unwrap();
+        let (metric, labels) = selector.split_once('{').unwrap_or((selector, "}"));
+        (format!("{metric}{{job=\"farlink\",instance=\"{index}\",{labels}"), value.to_owned())
+    };
+    scrape.lines().filter(|line| line.starts_with("farlink_") || line.starts_with("up ")).map(parse_line).collect()
+}
+
+#[track_caller]
+fn assert_alerts_of_series(series: Vec<Value>, evaluation_time: &str, name: &str, expected: &[Value]) {
     let samples: Vec<_> = expected.iter().map(|labels| json!({ "labels": labels, "value": 1 })).collect();
     let query = format!("count without (alertstate, severity) (ALERTS{{alertname=\"{name}\", alertstate=\"firing\"}})");
     let test = json!({
@@ -39,7 +48,7 @@ pub fn assert_alerts_of_scrapes(scrapes: impl IntoIterator<Item = String>, name:
         "tests": [{
             "interval": "1m",
             "input_series": series,
-            "promql_expr_test": [{ "expr": query, "eval_time": "1m", "exp_samples": samples }],
+            "promql_expr_test": [{ "expr": query, "eval_time": evaluation_time, "exp_samples": samples }],
         }],
     });
     let file = tempfile::NamedTempFile::new().unwrap();
@@ -170,10 +179,13 @@ fn alert_on_silent_ranks_fires_beside_a_relay_without_a_run() {
 
 #[test]
 fn ranks_without_a_common_route_fire_a_critical_alert() {
-    let (_deployment, relays, _ranks) = crate::operator::start_job_without_common_route();
-    wait_until(|| relays.iter().all(|relay| relay.fetch_metric("farlink_unrouted_ranks") == 2.0));
-    for name in ["FarlinkRanksUnrouted", "FarlinkPathFaulty"] {
-        assert_alerts(&relays, name, &[json!(format!("{{alertname=\"{name}\"}}"))]);
+    for (run_name, label) in [(None, ""), (Some("member"), r#"run="member""#)] {
+        let (_deployment, relays, _ranks) = crate::operator::start_job_without_common_route(run_name);
+        let metric = format!("farlink_unrouted_ranks{{{label}}}").replace("{}", "");
+        wait_until(|| relays.iter().all(|relay| relay.fetch_metrics().contains(&format!("{metric} 2.0"))));
+        for (name, label) in [("FarlinkRanksUnrouted", label), ("FarlinkPathFaulty", "")] {
+            assert_alerts(&relays, name, &[json!(format!("{{alertname=\"{name}\",{label}}}"))]);
+        }
     }
 }
 
@@ -187,4 +199,83 @@ fn healthy_job_fires_no_alert_on_its_routes() {
     for name in ["FarlinkRanksUnrouted", "FarlinkPathFaulty", "FarlinkRanksSilent"] {
         assert_alerts(&relays, name, &[]);
     }
+}
+
+/// Each series has its value before the faults, and then for six minutes its value after them.
+#[test]
+fn faults_of_relays_fire_their_alerts_with_and_without_a_run_name() {
+    for run_name in [None, Some("member".parse().unwrap())] {
+        let mut deployment = Deployment::new([1, 1], [2, 1]);
+        let paths = ["hot", "missing"].map(|name| deployment.directory.path().join(name));
+        for path in &paths {
+            fs::write(path, "50").unwrap();
+            let (name, source) = (path.file_name().unwrap().display().to_string(), SensorSource::File(path.clone()));
+            let sensor = Sensor::new(name, source, Thresholds { clear: 75.0, warning: 85.0, critical: 95.0 });
+            deployment.job.sensors.push(Sensor { relays: vec!["ocean-1".into()], ..sensor });
+        }
+        let options = ["--metrics", "0", "--corrupt-on-sigusr1"];
+        let mut relays = [0, 1, 2].map(|relay| deployment.start_relay_with(&deployment.job, relay, &options));
+        deployment.job.run_name = run_name;
+        let ranks = join_ranks(&deployment);
+        // Prometheus adds `up` to each scrape.
+        let scrape_relay = |relay: &RelayProcess| relay.fetch_metrics() + "up 1";
+        let first_scrapes = relays.each_ref().map(scrape_relay);
+
+        relays[1].stop_with_signal(Signal::KILL);
+        fs::write(&paths[0], "99").unwrap();
+        fs::remove_file(&paths[1]).unwrap();
+        let job = Job { secret_file: deployment.directory.path().join("other.secret"), ..deployment.job.clone() };
+        Secret::generate().save(&job.secret_file).unwrap();
+        expect_output(deployment.create_command(&[], &job, &["status", "--site", "ocean"]), 1);
+        kill_process(relays[2].get_pid(), Signal::USR1).unwrap();
+        wait_until(|| {
+            ranks[0].transfer_message(&ranks[1]);
+            relays[2].fetch_metric("farlink_corrupt_frames_total") > 0.0
+        });
+        let mut last_scrapes = <[String; 3]>::default();
+        wait_until(|| {
+            last_scrapes = [scrape_relay(&relays[0]), "up 0".to_owned(), scrape_relay(&relays[2])];
+            let expected_lines = [
+                (0, r#"farlink_sensor_alarm{sensor="hot"} 2"#),
+                (0, r#"farlink_sensor_up{sensor="hot"} 1"#),
+                (0, r#"farlink_sensor_up{sensor="missing"} 0"#),
+                (0, r#"farlink_peer_up{peer="atmosphere-1"} 1"#),
+                (2, r#"farlink_peer_up{peer="ocean-1"} 1"#),
+                (2, r#"farlink_peer_up{peer="ocean-2"} 0"#),
+            ];
+            expected_lines.iter().all(|(index, line)| last_scrapes[*index].contains(line))
+        });
+        let create_series = |index: usize, last_scrape: &str| {
+            let first_values = BTreeMap::from_iter(list_samples(index, &first_scrapes[index]));
+            Vec::from_iter(list_samples(index, last_scrape).into_iter().map(|(selector, value)| {
+                let values = format!("{} {value}x6", first_values.get(&selector).map_or("_", String::as_str));
+                json!({ "series": selector, "values": values })
+            }))
+        };
+        for (name, index, labels) in [
+            ("FarlinkRelayDown", 1, ""),
+            ("FarlinkPeerSilent", 2, r#",peer="ocean-2""#),
+            ("FarlinkSensorAlarm", 0, r#",sensor="hot""#),
+            ("FarlinkSensorUnreadable", 0, r#",sensor="missing""#),
+            ("FarlinkCorruptFrames", 2, ""),
+            ("FarlinkAuthenticationFailures", 0, ""),
+        ] {
+            // The peers of a relay that damages its output count corrupt frames too.
+            let indexes = if name == "FarlinkCorruptFrames" { 2..3 } else { 0..3 };
+            let series = Vec::from_iter(indexes.flat_map(|index| create_series(index, &last_scrapes[index])));
+            let expected = json!(format!(r#"{{alertname="{name}",job="farlink",instance="{index}"{labels}}}"#));
+            assert_alerts_of_series(series, "7m", name, &[expected]);
+        }
+    }
+}
+
+#[test]
+fn failure_of_a_run_without_a_name_fires_its_alert() {
+    let deployment = Deployment::new([1, 1], [1, 1]);
+    let relays = [0, 1].map(|relay| deployment.start_relay_with(&deployment.job, relay, &METRICS_OPTIONS));
+    let ranks = join_ranks(&deployment);
+    assert_alerts(&relays, "FarlinkRunFailed", &[]);
+    ranks[0].abort_job(7);
+    wait_until(|| relays.iter().all(|relay| relay.fetch_metric("farlink_verdicts") == 1.0));
+    assert_alerts(&relays, "FarlinkRunFailed", &[json!(r#"{alertname="FarlinkRunFailed"}"#)]);
 }

@@ -1,18 +1,20 @@
 //! The three ways to drain a relay.
 
 use std::fs;
-use std::sync::Arc;
+use std::os::unix::fs::PermissionsExt;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
-use std::time::Duration;
+use std::sync::{Arc, Mutex};
+use std::time::{Duration, Instant};
 
 use farlink_config::{Alarm, BulkTransport, Sensor, SensorSource, Thresholds};
 use farlink_proto::DrainState;
 use farlink_relay::Sample;
+use farlink_relay::health::{JobHealth, Surveyor};
 use rustix::process::{Signal, kill_process};
 
-use crate::fixture::{Deployment, assert_contains, wait_until};
-use crate::ranks::join_ranks;
+use crate::fixture::{Deployment, RelayProcess, TEST_TIMEOUT, assert_contains, expect_output, wait_until};
+use crate::ranks::{Rank, join_ranks};
 use crate::security::{create_tampering_filter, start_proxy};
 
 fn create_sensor(name: &str, source: SensorSource) -> Sensor {
@@ -93,6 +95,45 @@ fn readings_that_cannot_be_true_neither_drain_a_relay_nor_clear_its_alarm() {
 }
 
 #[test]
+fn lasting_reading_beyond_the_range_drains_a_relay_whose_sensor_has_worked() {
+    let mut deployment = Deployment::new([1, 1], [1, 1]);
+    let path = deployment.directory.path().join("temperature");
+    let sensor = create_sensor("cpu", SensorSource::File(path.clone()));
+    deployment.job.sensors = vec![Sensor { range: Some([0.0, 100.0]), ..sensor }];
+    let _relays = deployment.start_relays();
+    for (reading, expected) in [
+        ("50", "ocean-1 sensor cpu: 50 (Normal)"),
+        ("104", "relay ocean-1 is drained: sensor cpu reached 104 (Warning)"),
+        ("50", "HEALTHY"),
+    ] {
+        fs::write(&path, reading).unwrap();
+        deployment.wait_for_report(expected);
+    }
+}
+
+#[test]
+fn sensor_commands_of_a_job_file_that_others_can_write_are_never_run() {
+    let mut deployment = Deployment::new([1, 1], [1, 1]);
+    let [path, marker_path] = ["job.toml", "marker"].map(|name| deployment.directory.path().join(name));
+    let words = ["sh", "-c", &format!("touch {marker_path:?}; echo 50")].map(String::from);
+    deployment.job.sensors = vec![create_sensor("cpu", SensorSource::Command(words.into()))];
+    fs::write(&path, deployment.job.to_toml()).unwrap();
+    let run_command = |mode, arguments: &[&str], expected_code| {
+        fs::set_permissions(&path, fs::Permissions::from_mode(mode)).unwrap();
+        let mut command = std::process::Command::new("timeout");
+        command.args(["30", crate::fixture::FARLINK]).args(arguments).arg("--config").arg(&path);
+        expect_output(command, expected_code)
+    };
+    for (words, expected_code) in [(&["check"][..], 1), (&["relay"], 2), (&["relay", "--supervise"], 2)] {
+        let output = run_command(0o666, &[words, &["--name", "ocean-1"]].concat(), expected_code);
+        assert_contains(&output, "other users can write the job file");
+    }
+    assert!(!run_command(0o666, &["check", "--name", "atmosphere-1"], 1).contains("other users can write"));
+    assert!(!marker_path.exists());
+    assert_contains(&run_command(0o644, &["check", "--name", "ocean-1"], 1), "sensor cpu reads 50");
+}
+
+#[test]
 fn sigterm_drains_without_waiting_for_idle_ranks_to_disconnect() {
     let deployment = Deployment::new([1, 1], [2, 1]);
     let options = ["--drain-timeout", "1h", "--statistics-file", "statistics", "--statistics-interval", "1h"];
@@ -143,11 +184,40 @@ fn path_that_damages_only_sealed_payloads_is_no_route() {
     deployment.run_command(&["drain", "--name", "ocean-1"], 0);
 
     remaining_count.store(u64::MAX, Relaxed);
-    // A busy machine can put the link into its slow state, in which nothing is sealed.
     deployment.wait_for_report("from relay ocean-2 to relay atmosphere-1, small packets pass");
     wait_until(|| is_drain_refused(&deployment));
     remaining_count.store(0, Relaxed);
     deployment.run_command(&["drain", "--name", "ocean-1"], 0);
+}
+
+/// No chunk is sealed at 2 Mbps, but the link may recover after the stop.
+#[test]
+fn path_that_damages_only_sealed_payloads_is_no_route_while_the_link_is_slow() {
+    const BYTE_DURATION: Duration = Duration::from_micros(4);
+    let mut deployment = Deployment::new([1, 1], [2, 1]);
+    deployment.job.bulk_transport = BulkTransport::Tcp;
+    let (closed_address, link) = (deployment.reserve_port(), Arc::new(Mutex::new(())));
+    let remaining_counts = [(); 2].map(|()| Arc::new(AtomicU64::new(0)));
+    for (relay, remaining_count) in deployment.job.relays.iter_mut().zip(&remaining_counts) {
+        let (link, mut change_ciphertext) = (link.clone(), create_tampering_filter(remaining_count.clone()));
+        relay.wan_listen = Some(relay.wan_address.clone());
+        relay.wan_address = start_proxy(relay.wan_address.clone(), move |bytes| {
+            let _guard = link.lock();
+            std::thread::sleep(BYTE_DURATION * bytes.len() as u32);
+            change_ciphertext(bytes);
+        });
+    }
+    let mut ocean_job = deployment.job.clone();
+    ocean_job.relays[2].wan_address = closed_address.into();
+    let _relays = [0, 1].map(|relay| deployment.start_relay_with(&ocean_job, relay, &[]));
+    let _peer = deployment.start_relay(2);
+    let ranks = join_ranks(&deployment);
+    // The relays measure the link.
+    (0..2).for_each(|source| ranks[source].transfer_message(&ranks[1 - source]));
+    deployment.run_command(&["drain", "--name", "ocean-1", "--timeout", "2m"], 0);
+
+    remaining_counts[1].store(u64::MAX, Relaxed);
+    deployment.run_command(&["drain", "--name", "ocean-1", "--timeout", "1s"], 1);
 }
 
 #[test]
@@ -178,4 +248,33 @@ fn corrupt_frame_at_a_rank_reaches_status_metrics_and_the_log() {
     wait_until(|| relays[1].fetch_metric("farlink_corrupt_frames_total") == ranks[1].count_corrupt_frames() as f64);
     wait_until(|| relays[1].read_log().contains("a rank got a corrupt frame from this relay"));
     deployment.wait_for_report("DEGRADED: ranks got corrupt frames from relay atmosphere-1");
+}
+
+/// Returns a job whose relay ocean-1 is drained, and whose tests of the routes take 8 s, because ocean-2 fails them.
+fn start_job_with_a_long_route_test() -> (Deployment, [RelayProcess; 3], Vec<Rank>) {
+    let deployment = Deployment::new([1, 1], [2, 1]);
+    let relays = [0, 1, 2].map(|relay| deployment.start_relay_with(&deployment.job, relay, &["--corrupt-on-sigusr1"]));
+    let ranks = join_ranks(&deployment);
+    deployment.run_command(&["drain", "--name", "ocean-1"], 0);
+    kill_process(relays[1].get_pid(), Signal::USR1).unwrap();
+    deployment.wait_for_report("from relay ocean-2 to relay atmosphere-1");
+    (deployment, relays, ranks)
+}
+
+#[test]
+fn wait_for_a_route_test_ends_at_its_deadline() {
+    let (deployment, _relays, _ranks) = start_job_with_a_long_route_test();
+    let (job, secret) = (Arc::new(deployment.job.clone()), deployment.secret.clone());
+    let answers = Surveyor { job, secret, timeout: TEST_TIMEOUT, site: None }.test_routes_until(Instant::now());
+    assert!(!JobHealth::evaluate_answers(&deployment.job, &answers).has_route_table);
+}
+
+/// Correct: the command ends after 1 s.
+#[test]
+fn known_issue_test_of_the_routes_outlasts_a_short_drain_timeout() {
+    let (deployment, _relays, _ranks) = start_job_with_a_long_route_test();
+    wait_until(|| {
+        let start_time = Instant::now();
+        is_drain_refused(&deployment) && start_time.elapsed() > Duration::from_secs(5)
+    });
 }

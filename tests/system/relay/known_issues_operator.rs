@@ -1,7 +1,11 @@
 //! Open bugs of the operator's commands. Each test passes while its bug shows.
 
+use std::io::Write;
+use std::net::TcpStream;
 use std::thread::sleep;
-use std::time::Duration;
+use std::time::{Duration, Instant};
+
+use farlink_net::MAX_HANDSHAKE_COUNT;
 
 use crate::fixture::{Deployment, assert_contains, expect_output};
 use crate::ranks::{finalize_ranks, join_ranks};
@@ -30,4 +34,27 @@ fn known_issue_status_is_healthy_after_a_submission_that_reached_no_relay() {
     deployment.wait_for_report("HEALTHY: finished");
     expect_output(create_command(&deployment, &["exec", "--config", "missing.toml", "--site", "ocean", "true"]), 2);
     assert_contains(&deployment.run_command(&["status"], 0), "not any later submission that reached no relay");
+}
+
+/// Correct: `status` still reports the success, because no launch has happened.
+#[test]
+fn known_issue_any_host_of_the_lan_can_report_a_launch_with_another_secret() {
+    let deployment = Deployment::new([1, 1], [1, 1]);
+    let _relays = deployment.start_relays();
+    finalize_ranks(join_ranks(&deployment));
+    deployment.wait_for_report("HEALTHY: finished");
+    let mut stream = TcpStream::connect(&deployment.job.relays[0].lan_address).unwrap();
+    stream.write_all(b"farlink: another secret\n").unwrap();
+    assert_contains(&deployment.wait_for_report("FAILED: rank 0"), "a launch from 127.0.0.1, which has another secret");
+}
+
+/// Correct: the request does not wait for the timeouts of the silent clients.
+#[test]
+fn known_issue_silent_clients_delay_a_new_connection() {
+    let deployment = Deployment::new([1, 1], [1, 1]);
+    let _relay = deployment.start_relay(0);
+    let (start_time, address) = (Instant::now(), &deployment.job.relays[0].lan_address);
+    let _clients = Vec::from_iter((0..2 * MAX_HANDSHAKE_COUNT).map(|_| TcpStream::connect(address).unwrap()));
+    deployment.get_status(0);
+    assert!(start_time.elapsed() > Duration::from_secs(2));
 }

@@ -292,23 +292,40 @@ fn submission_with_other_rank_counts_does_not_join_beside_the_next_submission_of
     drop(ocean);
 }
 
-/// Correct: only the duplicate fails.
-#[test]
-fn known_issue_duplicate_with_other_rank_counts_ends_the_waiting_submission() {
-    let mut deployment = Deployment::new([1, 1], [1, 1]);
-    let _relays = deployment.start_relays();
-    let first = with_run(&mut deployment, "member", [1, 1], |deployment| {
+/// Starts rank 0 of the run `member` with 1 + 1 ranks, and lets it wait for longer than a conflict takes to be certain.
+fn start_waiting_member(deployment: &mut Deployment) -> Rank {
+    with_run(deployment, "member", [1, 1], |deployment| {
         let rank = Rank::start(deployment, 0);
         wait_until(|| deployment.get_status(0).join_wait_time > Some(Duration::from_secs(6)));
         rank
-    });
-    let _duplicate = with_run(&mut deployment, "member", [2, 1], |deployment| Rank::start(deployment, 0));
-    assert_contains(&first.wait_for_join_error(), "ranks of site ocean (2 at that relay, 1 here)");
+    })
 }
 
-/// Correct: `status` exits with 1, as it does without the restart.
 #[test]
-fn known_issue_launch_with_another_secret_leaves_the_previous_success_after_a_relay_restart() {
+fn duplicate_with_other_rank_counts_fails_alone() {
+    let mut deployment = Deployment::new([1, 1], [1, 1]);
+    let _relays = deployment.start_relays();
+    let ocean = start_waiting_member(&mut deployment);
+    let duplicate = with_run(&mut deployment, "member", [2, 1], |deployment| Rank::start(deployment, 0));
+    assert_contains(&duplicate.wait_for_join_error(), "ranks of site ocean (1 at that relay, 2 here)");
+    drop(duplicate);
+    let ranks = vec![ocean, with_run(&mut deployment, "member", [1, 1], |deployment| Rank::start(deployment, 1))];
+    ranks.iter().for_each(Rank::wait_for_join);
+    finalize_ranks(ranks);
+}
+
+#[test]
+fn late_site_with_other_rank_counts_is_a_failed_start_for_the_waiting_site() {
+    let mut deployment = Deployment::new([1, 1], [1, 1]);
+    let _relays = deployment.start_relays();
+    let ocean = start_waiting_member(&mut deployment);
+    let atmosphere = with_run(&mut deployment, "member", [1, 2], |deployment| Rank::start(deployment, 1));
+    assert_contains(&atmosphere.wait_for_join_error(), "ranks of site atmosphere (1 at that relay, 2 here)");
+    assert_contains(&ocean.wait_for_join_error(), "the job files differ");
+}
+
+#[test]
+fn launch_with_another_secret_replaces_the_previous_success_after_a_relay_restart() {
     let mut deployment = Deployment::new([1, 1], [1, 1]);
     let mut relays = deployment.start_relays();
     finish_member(&mut deployment);
@@ -320,6 +337,10 @@ fn known_issue_launch_with_another_secret_leaves_the_previous_success_after_a_re
     let mut command = deployment.create_command(&[], &job, &["exec", "--site", "ocean", "--run", "member"]);
     command.args(["-n", "1", "--", "false"]).env("TMPDIR", deployment.directory.path());
     expect_output(command, 1);
-    wait_until(|| deployment.get_status(0).last_mismatch.is_some());
-    deployment.wait_for_command_output(&["status", "--run", "member"], "HEALTHY: finished");
+    for site in ["ocean", "atmosphere"] {
+        let arguments = ["status", "--run", "member", "--site", site];
+        deployment.wait_for_command_output(&arguments, "FAILED: rank 0 of site ocean ended");
+        assert_contains(&deployment.run_command(&arguments, 1), "which has another secret");
+    }
+    finish_member(&mut deployment);
 }

@@ -172,8 +172,9 @@ fn check_reports_a_path_that_loses_large_packets() {
 }
 
 /// Returns a running job in which rank 0 reaches only relay 0, rank 2 only relay 3, and those relays have no path.
-pub fn start_job_without_common_route() -> (Deployment, [RelayProcess; 4], Vec<Rank>) {
+pub fn start_job_without_common_route(run_name: Option<&str>) -> (Deployment, [RelayProcess; 4], Vec<Rank>) {
     let mut deployment = Deployment::new([2, 2], [2, 2]);
+    deployment.job.run_name = run_name.map(|name| name.parse().unwrap());
     let (closed_address, job) = (deployment.reserve_port(), deployment.job.clone());
     let mut relays = [0, 1, 2, 3].map(|relay| deployment.start_relay_with(&job, relay, &["--metrics", "0"]));
     let ranks = [(0, Some(1_usize)), (1, None), (2, Some(2)), (3, None)].map(|(rank, unreachable_relay)| {
@@ -197,7 +198,7 @@ pub fn start_job_without_common_route() -> (Deployment, [RelayProcess; 4], Vec<R
 
 #[test]
 fn status_names_ranks_without_a_common_route() {
-    let (deployment, _relays, _ranks) = start_job_without_common_route();
+    let (deployment, _relays, _ranks) = start_job_without_common_route(None);
     let expected = "STALLED: the relays of rank 0 of site ocean have no link to those of rank 2 of site atmosphere";
     deployment.wait_for_command_output(&["status", "--site", "ocean"], expected);
     let expected = "(its rank 0) have no link to those of rank 0 of site ocean";

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use crate::fixture::{Deployment, assert_contains, wait_until};
+use crate::fixture::{Deployment, assert_contains, expect_output, wait_until};
 use crate::ranks::{Rank, finalize_ranks, join_ranks};
 use crate::site_process::{RANK_COMMAND, SiteProcess};
 
@@ -86,4 +86,15 @@ fn rank_that_rejects_its_settings_replaces_the_previous_run() {
     let status = ocean.0.wait().unwrap();
     assert_failed_start(&deployment, "rank 0 of site ocean ended (exit status: ");
     assert!(!status.success());
+}
+
+#[test]
+fn relay_refuses_a_relay_memory_that_its_process_would_exceed() {
+    let mut deployment = Deployment::new([1, 1], [1, 1]);
+    deployment.job.relay_memory = Some(16 << 20);
+    deployment.run_command(&["check", "--offline"], 0);
+    let command = deployment.create_command(&["timeout", "30"], &deployment.job, &["relay", "--name", "ocean-1"]);
+    for output in [expect_output(command, 2), deployment.run_command(&["check", "--name", "ocean-1"], 1)] {
+        assert_contains(&output, "relay_memory = 16 MiB is below the 24 MiB that a relay needs");
+    }
 }

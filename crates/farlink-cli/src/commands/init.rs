@@ -94,8 +94,9 @@ fn parse_endpoint(text: &str) -> anyhow::Result<Endpoint> {
 pub fn run_command(arguments: Arguments) -> anyhow::Result<ExitCode> {
     let job_path = &arguments.config;
     let secret_path = job_path.with_extension("secret");
-    let secret_name = secret_path.file_name().filter(|_| secret_path != *job_path);
-    let secret_name = secret_name.ok_or_else(|| ConfigError::new("--config must name a file such as job.toml"))?;
+    let secret_name = secret_path.file_name().and_then(|name| name.to_str()).filter(|_| secret_path != *job_path);
+    let secret_name =
+        secret_name.ok_or_else(|| ConfigError::new("--config must name a file such as job.toml, in UTF-8"))?;
     let text = HEADER.to_owned() + &build_job(&arguments, secret_name.into())?.to_toml();
     Job::parse(&text, "").map_err(|error| ConfigError::new(error.message))?;
     if let Some(path) = [job_path, &secret_path].into_iter().find(|path| path.exists()) {

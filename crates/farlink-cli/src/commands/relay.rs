@@ -162,8 +162,7 @@ fn restart_relay(job: &Arc<Job>, index: usize, secret: &Secret, mut options: Rel
 
 fn load_files(arguments: &Arguments) -> anyhow::Result<(Job, Secret)> {
     // A supervised relay parses the paths again, and would refuse a relative one that begins with `~`.
-    let job = Job::load(std::path::absolute(&arguments.config)?)?;
-    job.require_relay(&arguments.name)?;
+    let job = Job::load_for_relay(&std::path::absolute(&arguments.config)?, &arguments.name)?;
     let secret = Secret::load(&job.secret_file)?;
     Ok((job, secret))
 }

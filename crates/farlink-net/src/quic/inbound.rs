@@ -28,7 +28,7 @@ struct Section {
 impl Section {
     fn allocate(length: usize) -> Option<Self> {
         let missing_ranges = std::iter::once(0..length).collect();
-        (MIN_SEALED_LENGTH..=MAX_PAYLOAD_LENGTH).contains(&length).then(|| Self {
+        (1..=MAX_PAYLOAD_LENGTH).contains(&length).then(|| Self {
             buffer: PooledBuffer::allocate(length),
             length,
             missing_ranges,

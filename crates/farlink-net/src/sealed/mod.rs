@@ -100,17 +100,19 @@ impl PayloadCipher for Sealer {
 
 /// Returns the cipher for a payload of `length` bytes, or `None` if that payload stays in TLS.
 pub(crate) fn create_payload_cipher(length: usize) -> Option<Box<dyn PayloadCipher>> {
-    (length >= MIN_SEALED_LENGTH).then(|| {
-        let mut key = [0; KEY_LENGTH];
-        getrandom::fill(&mut key).expect("the kernel's generator has served the TLS handshake");
-        Box::new(Sealer { key, encryptor: CipherLibrary::select_fastest().create_encryptor(&key) }) as _
-    })
+    (length >= MIN_SEALED_LENGTH).then(create_sealer)
+}
+
+fn create_sealer() -> Box<dyn PayloadCipher> {
+    let mut key = [0; KEY_LENGTH];
+    getrandom::fill(&mut key).expect("the kernel's generator has served the TLS handshake");
+    Box::new(Sealer { key, encryptor: CipherLibrary::select_fastest().create_encryptor(&key) })
 }
 
 /// Leaves in `frame` what goes through TLS, and returns the length and the storage of its ciphertext, if it has one.
 fn detach_ciphertext(frame: &mut Frame) -> Option<(usize, Storage)> {
     if frame.ciphertext.is_none() {
-        let mut cipher = create_payload_cipher(frame.payload.len())?;
+        let mut cipher = (frame.needs_seal() && !frame.is_sealed).then(create_sealer)?;
         let mut output = PooledBuffer::allocate(frame.payload.len());
         cipher.encrypt_part(Some(&frame.payload), output.as_mut());
         let (seal, ciphertext) = cipher.finish_payload(output);

@@ -14,9 +14,7 @@ use mio::net::TcpStream;
 use rustix::net::{RecvFlags, SendFlags};
 
 use super::pipe::Pipe;
-use super::{
-    KEY_LENGTH, MIN_SEALED_LENGTH, SEAL_LENGTH, Storage, StoredCiphertext, TAG_LENGTH, detach_ciphertext, encode_length,
-};
+use super::{KEY_LENGTH, SEAL_LENGTH, Storage, StoredCiphertext, TAG_LENGTH, detach_ciphertext, encode_length};
 use crate::stream::Input;
 use crate::{ConnectionError, UninheritedSocket};
 
@@ -203,7 +201,7 @@ impl<S: AsFd + AsRawFd> SectionSocket<S> {
 
     fn start_section(&mut self) -> io::Result<()> {
         let length = u32::from_be_bytes(*self.header.last_chunk().expect("the header has a length")) as usize;
-        if !(MIN_SEALED_LENGTH..=MAX_PAYLOAD_LENGTH).contains(&length) || self.section.is_some() {
+        if !(1..=MAX_PAYLOAD_LENGTH).contains(&length) || self.section.is_some() {
             let message = format!("a section of {length} bytes has an invalid length or follows another section");
             return Err(io::Error::new(ErrorKind::InvalidData, message));
         }

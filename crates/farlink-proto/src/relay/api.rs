@@ -133,6 +133,8 @@ impl ConnectError {
 }
 
 /// A request from `farlink status`, `check`, `drain`, `signal`, `launch` or `exec`. The relay answers each with its [`RelayStatus`].
+///
+/// Add a variant only at the end, so that a relay can tell a submission of another release from a query.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum OperatorRequest {
     /// Changes nothing.
@@ -147,13 +149,6 @@ pub enum OperatorRequest {
         supervisor: u64,
         /// A description, such as `exit status 3`.
         status: String,
-    },
-    /// Like `ReportExit`, for a process whose script keeps running. It names the run, because the script may start another.
-    ReportExitBehindScript {
-        /// The run that the process has joined.
-        run_id: u64,
-        /// World rank.
-        rank: u32,
     },
     /// Reports that a supervised process has ended after a failure, and asks for [`RelayStatus::site_end`].
     AwaitSiteEnd {
@@ -222,6 +217,13 @@ pub enum OperatorRequest {
         run_id: u64,
         /// One for each site whose ranks get a signal.
         signals: Vec<SignalRequest>,
+    },
+    /// Like `ReportExit`, for a process whose script keeps running. It names the run, because the script may start another.
+    ReportExitBehindScript {
+        /// The run that the process has joined.
+        run_id: u64,
+        /// World rank.
+        rank: u32,
     },
 }
 

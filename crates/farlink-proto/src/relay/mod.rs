@@ -51,7 +51,7 @@ use self::prober::{Answer, Prober};
 use self::routes::RouteTable;
 use self::run::membership::{REPORT_INTERVAL, Refresh};
 use self::run::ranks::RankInput;
-use self::run::refusals::SubmissionReport;
+use self::run::refusals::{SubmissionReport, UnknownRunRefusal};
 use self::run::sharing::share_grants;
 use self::run::slot::{RunSlot, SlotList};
 use self::run::slot_table::SlotAccess;
@@ -108,8 +108,7 @@ pub struct RelayEngine {
     /// When this relay's batch job ends.
     end_time: Option<Time>,
     annotations: Vec<String>,
-    /// The last launch with another secret whose run name has no slot.
-    unknown_run_refusal: Option<(Time, String)>,
+    unknown_run_refusal: Option<UnknownRunRefusal>,
     /// The last LAN client with another protocol version, unless a rank of any run has been admitted since.
     other_release_refusal: Option<(Time, String)>,
 }
@@ -218,14 +217,27 @@ impl RelayEngine {
                 })?;
             engine.admit_client(now, id, hello.client)
         });
-        result.inspect_err(|refusal| {
-            // The submission has no slot in use, so a query of its name gets the outcome of an earlier run.
-            self.for_each_slot_with_name(run.as_ref().map(|run| &run.name), |engine| {
-                if let Some(submission) = submission.as_ref().filter(|_| !engine.slot.is_active(now)) {
+        let (run_name, key) = (run.as_ref().map(|run| &run.name), RunKey::new(run.as_ref()));
+        let record_refusal = |engine: &mut Self, refusal: &Refusal, is_affected: &dyn Fn(&Self) -> bool| {
+            engine.for_each_slot_with_name(run_name, |engine| {
+                if let Some(submission) = submission.as_ref().filter(|_| is_affected(engine)) {
                     engine.record_refused_submission(now, submission, refusal);
                 }
-            });
-        })?
+            })
+        };
+        match &result {
+            // The submission has no slot in use, so a query of its name gets the outcome of an earlier run.
+            Err(refusal) => record_refusal(self, refusal, &|engine| !engine.slot.is_active(now)),
+            // A submission that keeps its name against other rank counts may have waited for the refused one.
+            Ok(Err(refusal @ Refusal::JobMismatch { .. })) => record_refusal(self, refusal, &|engine| {
+                engine.slot.key != key
+                    && engine.slot.is_active(now)
+                    && !engine.slot.has_open_run(now)
+                    && engine.find_name_conflict(now).is_none()
+            }),
+            Ok(_) => {}
+        }
+        result?
     }
 
     /// Returns the role of the client's connection, and the answer to its hello.
@@ -263,7 +275,7 @@ impl RelayEngine {
             Role::Accepted(network) => {
                 let hello = decode_hello(&frame)?;
                 if let (Err(refusal), Network::Lan) = (&hello, network) {
-                    self.record_other_release(now, refusal);
+                    self.record_other_release(now, refusal, frame.decode_message().ok());
                 }
                 let result = hello.and_then(|hello| self.handle_hello(now, id, network, hello));
                 self.listener.answer_client(now, &mut self.context, id, network, result);
@@ -377,9 +389,11 @@ impl RelayEngine {
     fn handle_slot_reports(&mut self, now: Time, relay: usize, send_time: Option<Time>, reports: SlotReports) {
         let named = reports.named.into_iter().map(|(name, report)| (Some(name), report));
         for (name, SlotReport { age, contact, runs }) in [(None, reports.unnamed)].into_iter().chain(named) {
+            let refusal = name.as_ref().and_then(|name| self.create_slot_for_refusal(now, &name.run));
             self.enter_reported_slot(now, name, |engine| {
                 let time = send_time.map(|time| time - age);
                 engine.slot.membership.handle_reports(now, &mut engine.context, relay, time, (contact, runs));
+                refusal.into_iter().for_each(|status| engine.record_refused_start(now, status, None));
             });
         }
     }

@@ -97,6 +97,8 @@ pub(crate) struct LocalState {
     pub opened_seal_id: Option<[u8; 4]>,
     /// See [`Frame::has_trailer`].
     pub has_trailer: bool,
+    /// Whether the payload is sealed although it is short, to test a path for long ones.
+    pub forces_seal: bool,
 }
 
 /// Frames with the same bytes are equal.
@@ -133,6 +135,11 @@ pub struct Frame {
 impl Frame {
     pub(crate) fn encode_message(is_routed: bool, message: &impl Serialize) -> Frame {
         Self::encode_parts(is_routed, message, &[])
+    }
+
+    /// Returns whether the payload travels beside TLS on a bulk connection.
+    pub fn needs_seal(&self) -> bool {
+        self.get_payload_length() >= MIN_SEALED_LENGTH || self.local.forces_seal
     }
 
     /// Returns this frame with other values of the first fields of its message.

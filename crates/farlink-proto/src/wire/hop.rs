@@ -464,6 +464,8 @@ pub(crate) struct NamedRunUse {
     pub run: NamedRun,
     /// The time since a process of the run last used the sender, if that is recent.
     pub age: Option<Duration>,
+    /// The time since the period of that use began, at any relay.
+    pub period_age: Duration,
 }
 
 /// A relay's own ranks in one run, or with `run_id` absent, those that have not joined.

@@ -150,9 +150,10 @@ fn measure_padding_shares(drained_relays: Range<usize>) -> [f64; 4] {
     byte_counts.map(|count| 8.0 * count as f64 / DURATION.as_secs_f64() / MAX_BITS_PER_SECOND)
 }
 
-/// Correct: the padding stays within `max_rate`, whichever relays are drained.
 #[test]
-fn known_issue_padding_of_drained_relays_exceeds_max_rate() {
-    let shares = [0..0, 0..3].map(|relays| measure_padding_shares(relays).iter().sum::<f64>());
-    assert!(shares[0] < 1.1 && shares[1] > 1.2, "{shares:?}");
+fn padding_stays_within_max_rate_whichever_relays_are_drained() {
+    for drained_relays in [0..0, 0..1, 0..3, 0..4] {
+        let shares = measure_padding_shares(drained_relays.clone());
+        assert!((0.5..1.1).contains(&shares.iter().sum::<f64>()), "{drained_relays:?}: {shares:?}");
+    }
 }

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use farlink_config::Job;
-use farlink_proto::{RankSet, RelayStatus, RouteRow, compute_stall_timeout};
+use farlink_proto::{PathState, RankSet, RelayStatus, RouteRow, compute_stall_timeout};
 
 use super::routes::RouteTable;
 use super::{Answer, find_latest_run};
@@ -31,6 +31,22 @@ fn find_required_ranks(job: &Job, statuses: &[&RelayStatus], table: &RouteTable)
     ranks
 }
 
+/// Returns whether the relay of `row` has delivered corrupt frames that no faulty peer explains. Such a peer fails its test
+/// toward this relay, and every sibling that has ranks and a connection to it delivers corrupt frames too.
+fn is_suspected_of_corruption(job: &Job, table: &RouteTable, row: &RouteRow) -> bool {
+    let has_corruption = |row: &RouteRow| row.corruption_age.is_some_and(|age| age <= CORRUPTION_TIMEOUT);
+    let is_cause = |peer: &RouteRow| {
+        let receivers = table.iter_site_rows(job.relays[row.relay].site);
+        let mut receivers = receivers.filter(|receiver| !receiver.passed_ranks.is_empty());
+        peer.get_path_state(row.relay) == Some(PathState::Lost)
+            && receivers.all(|receiver| {
+                peer.get_path_state(receiver.relay)
+                    .is_none_or(|state| state == PathState::Lost && has_corruption(receiver))
+            })
+    };
+    has_corruption(row) && !table.iter_rows().any(is_cause)
+}
+
 /// Returns the ranks for which the route test in `answers` shows no route without `relay`.
 ///
 /// A path counts only if payload has passed intact in both directions. A sibling that drains is no route, because its own stop
@@ -44,7 +60,7 @@ pub fn find_dependent_ranks(job: &Job, relay: usize, answers: &[Option<Answer>])
     table.iter_rows().for_each(|row| unknown.remove_all(&row.passed_ranks));
     ranks.remove_all(&unknown);
     for site in (0..job.sites.len()).filter(|site| *site != own_site) {
-        let is_intact = |row: &RouteRow| row.corruption_age.is_none_or(|age| age > CORRUPTION_TIMEOUT);
+        let is_intact = |row: &RouteRow| !is_suspected_of_corruption(job, &table, row);
         let has_two_way_path = |row: &RouteRow, peer: &RouteRow| {
             row.has_path(peer.relay) && peer.has_path(row.relay) && is_intact(row) && is_intact(peer)
         };

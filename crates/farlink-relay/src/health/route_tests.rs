@@ -294,3 +294,14 @@ fn drain_needs_a_route_for_waiting_ranks_that_are_about_to_reconnect() {
         assert_eq!(example.find_dependents().count_ranks(), expected, "{has_sibling}, {seconds} s");
     }
 }
+
+/// Ranks blame the relay that has delivered a corrupt frame, which the faulty relay 2 may have sent.
+#[test]
+fn corruption_that_a_faulty_peer_explains_excludes_no_relay() {
+    for (has_faulty_peer, blamed_relays, expected) in [(true, 0..2, 0), (true, 1..2, 4), (false, 0..2, 4)] {
+        let mut example = Example::new(2);
+        (0..2).filter(|_| has_faulty_peer).for_each(|relay| example.set_path(2, relay, PathState::Lost));
+        blamed_relays.clone().for_each(|relay| example.rows[relay].corruption_age = Some(Duration::ZERO));
+        assert_eq!(example.find_dependents().count_ranks(), expected, "{has_faulty_peer}, {blamed_relays:?}");
+    }
+}

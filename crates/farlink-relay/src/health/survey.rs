@@ -56,19 +56,29 @@ impl Surveyor {
 
     /// Like `collect_answers`, after a test of all routes. The answers have only rows whose test began after this call.
     pub fn test_routes(&self) -> Vec<Option<Answer>> {
+        self.test_routes_until(Instant::now() + ROUTE_TEST_TIMEOUT)
+    }
+
+    /// Like `test_routes`, without the rows that arrive after `deadline`.
+    pub fn test_routes_until(&self, deadline: Instant) -> Vec<Option<Answer>> {
         let test_id = rand::random();
-        self.wait_for_rows(&OperatorRequest::TestRoutes { test_id }, |row| row.test_ids.contains(&test_id))
+        self.wait_for_rows(&OperatorRequest::TestRoutes { test_id }, deadline, |row| row.test_ids.contains(&test_id))
     }
 
     /// Like `test_routes` for a command that repeats: the relays test at their own interval.
     pub fn monitor_routes(&self) -> Vec<Option<Answer>> {
-        self.wait_for_rows(&OperatorRequest::MonitorRoutes, |_| true)
+        self.wait_for_rows(&OperatorRequest::MonitorRoutes, Instant::now() + ROUTE_TEST_TIMEOUT, |_| true)
     }
 
     /// Repeats `request` until every relay that is heard has a row for which `is_current` holds. The others are removed.
-    fn wait_for_rows(&self, request: &OperatorRequest, is_current: impl Fn(&RouteRow) -> bool) -> Vec<Option<Answer>> {
+    fn wait_for_rows(
+        &self,
+        request: &OperatorRequest,
+        deadline: Instant,
+        is_current: impl Fn(&RouteRow) -> bool,
+    ) -> Vec<Option<Answer>> {
         let (start_time, mut answers) = (Instant::now(), self.ask_selected_relays(request));
-        let mut deadline = start_time + ROUTE_TEST_TIMEOUT;
+        let mut deadline = deadline.min(start_time + ROUTE_TEST_TIMEOUT);
         loop {
             answers.iter_mut().flatten().flatten().for_each(|status| status.routes.rows.retain(&is_current));
             let statuses = Vec::from_iter(answers.iter().flatten().flatten());

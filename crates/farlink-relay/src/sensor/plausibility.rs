@@ -2,6 +2,8 @@
 
 use farlink_config::{Sensor, Thresholds};
 
+use super::ReadError;
+
 /// What drivers and firmware return in place of a measurement: an error code, absolute zero, or a full register.
 const SENTINELS: [f64; 16] = [
     -1.0,
@@ -51,7 +53,7 @@ impl Quantity {
     }
 
     /// Returns the reading for a source's `value`, unless it cannot be true. A sensor's own `range` decides alone.
-    pub fn convert_value(&self, value: f64, sensor: &Sensor) -> Result<f64, String> {
+    pub fn convert_value(&self, value: f64, sensor: &Sensor) -> Result<f64, ReadError> {
         let (reading, range @ [min, max]) = (value / self.divisor, sensor.range.unwrap_or(self.range));
         let Thresholds { clear, warning, critical } = sensor.thresholds;
         let is_between_thresholds = (clear.min(critical)..=clear.max(critical)).contains(&reading);
@@ -64,7 +66,13 @@ impl Quantity {
         } else {
             return Ok(reading);
         };
-        Err(format!("{cause}; if that is wrong, set the sensor's range"))
+        let is_extreme = sensor.thresholds.is_reachable(range)
+            && sensor.thresholds.is_alarming(reading)
+            && (reading - reading.clamp(min, max)).abs() <= max - min
+            && !SENTINELS.contains(&value)
+            && !SENTINELS.contains(&reading);
+        let message = format!("{cause}; if that is wrong, set the sensor's range");
+        Err(ReadError { message, suspect_reading: is_extreme.then_some(reading) })
     }
 }
 
@@ -99,6 +107,15 @@ mod tests {
                 );
             }
         }
+    }
+
+    #[test]
+    fn only_a_reading_just_beyond_the_alarming_end_of_the_range_is_suspect() {
+        let thresholds = Thresholds { clear: 75.0, warning: 85.0, critical: 95.0 };
+        let sensor = Sensor::new("test".into(), SensorSource::File("unused".into()), thresholds);
+        let quantity = Quantity { divisor: 1e3, range: [-40.0, 150.0] };
+        let errors = [160e3, -50e3, 255e3, 511e3].map(|value| quantity.convert_value(value, &sensor).unwrap_err());
+        assert_eq!(errors.map(|error| error.suspect_reading), [Some(160.0), None, None, None]);
     }
 
     #[test]

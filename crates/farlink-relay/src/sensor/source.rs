@@ -9,7 +9,7 @@ use std::time::Duration;
 use farlink_config::{Sensor, SensorSource};
 
 use super::plausibility::Quantity;
-use super::{READ_TIMEOUT, command, hwmon};
+use super::{READ_TIMEOUT, ReadError, command, hwmon};
 
 /// The most bytes that a file or a command may yield.
 pub(super) const MAX_OUTPUT_SIZE: usize = 4096;
@@ -17,7 +17,7 @@ pub(super) const MAX_OUTPUT_SIZE: usize = 4096;
 const TIMEOUT_MARGIN: Duration = Duration::from_secs(1);
 
 /// Takes one reading. It blocks. An error describes why there is none, or why it cannot be true.
-pub fn read_sensor(sensor: &Sensor) -> Result<f64, String> {
+pub fn read_sensor(sensor: &Sensor) -> Result<f64, ReadError> {
     let value = match &sensor.source {
         SensorSource::Hwmon(name) => return hwmon::read_chips(Path::new("/sys/class/hwmon"), name, sensor),
         SensorSource::Command(arguments) => parse_reading(&command::capture_output(arguments, READ_TIMEOUT)?)?,
@@ -29,7 +29,7 @@ pub fn read_sensor(sensor: &Sensor) -> Result<f64, String> {
 /// Like [`read_sensor`], but also fails if a file or a driver blocks. The blocked thread then remains.
 pub fn read_sensor_with_timeout(sensor: &Sensor) -> Result<f64, String> {
     let ((sender, receiver), sensor) = (mpsc::channel(), sensor.clone());
-    std::thread::spawn(move || sender.send(read_sensor(&sensor)).is_ok());
+    std::thread::spawn(move || sender.send(read_sensor(&sensor).map_err(|error| error.message)).is_ok());
     receiver.recv_timeout(READ_TIMEOUT + TIMEOUT_MARGIN).map_err(|_| format!("no reading within {READ_TIMEOUT:?}"))?
 }
 
@@ -66,6 +66,8 @@ mod tests {
 
     #[test]
     fn endless_file_is_an_error() {
-        assert!(read_sensor(&create_sensor(SensorSource::File("/dev/zero".into()))).unwrap_err().contains("4097"));
+        assert!(
+            read_sensor(&create_sensor(SensorSource::File("/dev/zero".into()))).unwrap_err().message.contains("4097")
+        );
     }
 }

@@ -114,8 +114,9 @@ fn check_deployment(surveyor: &Surveyor, arguments: &Arguments, report: &mut Rep
     check_network(job, &health, report);
     host::check_lan(surveyor, &health, report);
     throughput::check_throughput(surveyor, &mut health, report);
-    if let Some(relay) = relay {
+    if let Some((relay, connection)) = relay.zip(arguments.connection.as_ref()) {
         host::check_gateway(job, relay, &health, report);
+        host::check_relay_settings(&connection.config, &job.relays[relay].name, report);
         return Ok(());
     }
     host::check_compute_node(report);

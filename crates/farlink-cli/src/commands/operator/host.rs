@@ -1,5 +1,7 @@
 //! The checks of the machine on which `farlink check` runs.
 
+use std::path::Path;
+
 use farlink_config::{BitRate, Job};
 use farlink_net::OperatorClient;
 use farlink_proto::{Network, OperatorRequest, StreamLimit, compute_max_tcp_stream_count};
@@ -56,7 +58,15 @@ pub(super) fn check_gateway(job: &Job, relay: usize, health: &JobHealth, report:
             );
         }
     }
-    for sensor in job.sensors.iter().filter(|sensor| sensor.applies_to_relay(&job.relays[relay].name)) {
+}
+
+/// Loads the job file at `path` as the relay `relay_name` does, and reads that relay's sensors.
+pub(super) fn check_relay_settings(path: &Path, relay_name: &str, report: &mut Report) {
+    let job = match Job::load_for_relay(path, relay_name) {
+        Ok(job) => job,
+        Err(error) => return report.add_check(Outcome::Failure, error.to_string()),
+    };
+    for sensor in job.sensors.iter().filter(|sensor| sensor.applies_to_relay(relay_name)) {
         match read_sensor_with_timeout(sensor) {
             Ok(reading) => report.add_check(Outcome::Ok, format!("sensor {} reads {reading}", sensor.name)),
             Err(error) => {

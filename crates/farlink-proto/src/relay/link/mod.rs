@@ -158,6 +158,7 @@ impl SiteLink {
         if is_draining {
             self.bulk.padding.end_warm_up();
         }
+        self.bulk.padding.set_suspended(is_draining && siblings.iter_senders(self.site, false).next().is_some());
         let senders = siblings.iter_senders(self.site, is_draining || !self.has_good_path());
         self.estimate.set_unreported_count(feedback::count_unreported_siblings(context, &self.peers, senders));
     }

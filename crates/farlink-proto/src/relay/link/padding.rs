@@ -22,13 +22,16 @@ pub(super) struct PaddingSchedule {
     is_warmed_up: bool,
     /// The end of an operator's measurement.
     request_end: Time,
+    /// Whether the siblings have the whole rate, so that an operator's measurement must omit this relay.
+    is_suspended: bool,
     slow_frame_time: Time,
     has_carried_payload: bool,
 }
 
 impl PaddingSchedule {
     pub fn needs_padding(&self, now: Time, estimate: &LinkEstimate) -> bool {
-        now < self.request_end || if estimate.is_slow() { now >= self.slow_frame_time } else { self.is_warming_up() }
+        (now < self.request_end && !self.is_suspended)
+            || if estimate.is_slow() { now >= self.slow_frame_time } else { self.is_warming_up() }
     }
 
     pub fn has_carried_payload(&self) -> bool {
@@ -42,6 +45,10 @@ impl PaddingSchedule {
     pub fn request_padding(&mut self, now: Time, estimate: &mut LinkEstimate, duration: Duration) {
         self.request_end = now + duration.min(MAX_REQUESTED_DURATION);
         estimate.get_controller_mut().repeat_probing();
+    }
+
+    pub fn set_suspended(&mut self, is_suspended: bool) {
+        self.is_suspended = is_suspended;
     }
 
     pub fn request_slow_frame(&mut self, now: Time) {

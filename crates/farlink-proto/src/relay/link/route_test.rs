@@ -5,6 +5,7 @@ use std::time::Duration;
 use super::state::LinkState;
 use super::{Peer, SiteLink};
 use crate::relay::context::Context;
+use crate::relay::routes::MIN_SEALING_CAPACITY;
 use crate::wire::hop::{PeerMessage, RouteMessage, encode_hop_message, encode_padding};
 use crate::{ConnectionId, Time};
 
@@ -71,7 +72,13 @@ impl SiteLink {
         let loads = streams.iter_streams().map(|(id, stream)| (id, stream.get_unconfirmed_bytes()));
         let usable = streams.iter_usable_streams(length).min_by_key(|(_, load)| *load);
         let (id, _) = usable.or_else(|| loads.min_by_key(|(_, load)| *load))?;
-        streams.send_frame(now, context, id, encode_padding(&PeerMessage::PathTest, length), None);
+        let mut frame = encode_padding(&PeerMessage::PathTest, length);
+        // A slow link may recover, and its chunks are then sealed.
+        frame.local.forces_seal = context
+            .job
+            .get_max_rate(context.site, self.site)
+            .is_none_or(|rate| rate.get_bits_per_second() / 8 >= MIN_SEALING_CAPACITY);
+        streams.send_frame(now, context, id, frame, None);
         Some((id, streams.get_written_bytes(id)))
     }
 

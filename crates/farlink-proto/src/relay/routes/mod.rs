@@ -30,6 +30,9 @@ use crate::{ConnectionId, Network, RelayEvent, Time, WireError};
 const TICK_INTERVAL: Duration = Duration::from_millis(20);
 /// Longer than a jumbo packet.
 const FULL_FRAME_LENGTH: u64 = 9216;
+/// In bytes per second: from this `max_rate` on, a test frame between relays is sealed, and from this capacity on it is as long
+/// as a sealed chunk. Chunks are that long from about ten times this rate, which leaves room for a low estimate.
+pub(super) const MIN_SEALING_CAPACITY: u64 = 1_600_000;
 /// Within this time a path passes a frame, even if its connections must first be redialed with small segments.
 const PATH_TIMEOUT: Duration = Duration::from_secs(8);
 /// The same for a path that is slow, but whose connection does not stall.

@@ -6,7 +6,7 @@
 use std::time::Duration;
 
 use super::row::{PathState, RouteRow};
-use super::{FULL_FRAME_LENGTH, MAX_TEST_DURATION, PATH_TIMEOUT};
+use super::{FULL_FRAME_LENGTH, MAX_TEST_DURATION, MIN_SEALING_CAPACITY, PATH_TIMEOUT};
 use crate::relay::context::Context;
 use crate::relay::link::SiteLink;
 use crate::{ConnectionId, MIN_SEALED_LENGTH, Time};
@@ -21,9 +21,6 @@ const UTILIZATION: f64 = 0.3;
 /// packets, which the job's chunks do not fill there either.
 const MAX_FRAME_DURATION: Duration = Duration::from_millis(200);
 const ETHERNET_MTU: u64 = 1500;
-/// In bytes per second: from this capacity on, the frame is sealed like a long chunk. Chunks are that long from about ten
-/// times this rate, which leaves room for a low estimate.
-const MIN_SEALING_CAPACITY: u64 = 1_600_000;
 /// A frame may be what has closed its stream, with the job's frames in it, so the next one waits this long.
 const MIN_RETRY_INTERVAL: Duration = Duration::from_millis(500);
 

@@ -3,14 +3,27 @@
 use std::net::IpAddr;
 use std::time::Duration;
 
-use farlink_config::RunName;
+use farlink_config::{NamedRun, RunName};
 
 use crate::relay::RelayEngine;
 use crate::relay::run::launches::LaunchRecord;
-use crate::relay::run::slot_table::RETENTION_DURATION;
-use crate::wire::handshake::Client;
+use crate::relay::run::slot_table::{RETENTION_DURATION, SlotAccess};
+use crate::wire::handshake::{Client, Hello};
 use crate::wire::routed::RunKey;
 use crate::{Launch, OperatorRequest, Refusal, Time};
+
+/// Other relays report the names that they know within this time. Later, a run may have followed the refusal.
+const NAME_REPORT_TIMEOUT: Duration = Duration::from_secs(10);
+
+/// A launch with another secret or release, whose run name has no slot.
+pub(crate) struct UnknownRunRefusal {
+    time: Time,
+    name: RunName,
+    /// For the report without a run name.
+    description: String,
+    /// For the slot of `name`, once another relay has reported it.
+    status: String,
+}
 
 /// What a client's hello says about its submission.
 pub(crate) enum SubmissionReport {
@@ -80,35 +93,84 @@ impl RelayEngine {
         }
     }
 
-    /// Records the `refusal` of a LAN client with another protocol version, whose run name cannot be decoded.
-    pub(crate) fn record_other_release(&mut self, now: Time, refusal: &Refusal) {
+    /// Records the `refusal` of a LAN client with another protocol version. Its `hello` is absent if it has another
+    /// format, and may then be that of a submission with any run name.
+    pub(crate) fn record_other_release(&mut self, now: Time, refusal: &Refusal, hello: Option<Hello>) {
         let description = format!("a rank or a command of its site, because {refusal}");
-        self.other_release_refusal = Some((now, description));
+        self.other_release_refusal = Some((now, description.clone()));
+        let status =
+            format!("relay {} refused it, because {refusal}", self.context.job.relays[self.context.relay].name);
+        let Some(Hello { client, run, .. }) = hello else {
+            return self.for_each_slot(|engine| engine.record_refused_start(now, status.clone(), None));
+        };
+        if SlotAccess::classify_client(&client) == SlotAccess::Submission {
+            let launch = match SubmissionReport::describe_client(&client) {
+                Some(
+                    SubmissionReport::Rank { launch, .. }
+                    | SubmissionReport::Launch(launch)
+                    | SubmissionReport::Exit { launch, .. },
+                ) => Some(LaunchRecord::new(now, launch)),
+                Some(SubmissionReport::Campaign) | None => None,
+            };
+            let run_name = run.as_ref().map(|run| &run.name);
+            self.record_refusal_for_name(now, run_name, launch.as_ref(), [description, status]);
+        }
     }
 
     /// Records a launch of `run_name` at `address` that could not authenticate. Anyone can claim that, so it fails no
-    /// submission, and creates no slot.
+    /// submission, and creates no slot that the other relays lack.
     pub(crate) fn report_other_secret(&mut self, now: Time, address: IpAddr, run_name: Option<&RunName>) {
         let name = &self.context.job.relays[self.context.relay].name;
         let status = format!("relay {name} refused a launch from {address}, which has another secret");
+        let run = run_name.map_or("", RunName::as_str);
+        let description = format!("a launch of run {run} from {address}, which has another secret");
+        self.record_refusal_for_name(now, run_name, None, [description, status]);
+    }
+
+    fn record_refusal_for_name(
+        &mut self,
+        now: Time,
+        run_name: Option<&RunName>,
+        launch: Option<&LaunchRecord>,
+        [description, status]: [String; 2],
+    ) {
         let mut has_slot = false;
         self.for_each_slot_with_name(run_name, |engine| {
-            engine.record_apparent_failure(now, engine.get_first_rank(), status.clone(), None);
+            engine.record_refused_start(now, status.clone(), launch);
             has_slot = true;
         });
         if let Some(name) = run_name.filter(|_| !has_slot) {
-            let description = format!("a launch of run {name} from {address}, which has another secret");
-            self.unknown_run_refusal = Some((now, description));
+            self.unknown_run_refusal = Some(UnknownRunRefusal { time: now, name: name.clone(), description, status });
         }
+    }
+
+    /// Creates the slot of `run`, which another relay has, if a launch of that name has just been refused for lack of
+    /// one, as after a restart. Returns the status of that launch.
+    pub(crate) fn create_slot_for_refusal(&mut self, now: Time, run: &NamedRun) -> Option<String> {
+        let is_pending =
+            |refusal: &mut UnknownRunRefusal| refusal.name == run.name && now - refusal.time < NAME_REPORT_TIMEOUT;
+        let UnknownRunRefusal { time, status, .. } = self.unknown_run_refusal.take_if(is_pending)?;
+        // A client has created the slot since, so it belongs to a later submission.
+        if self.get_slots().find_slot(RunKey::new(Some(run))).is_some() {
+            return None;
+        }
+        self.enter_slot(now, (Some(run), SlotAccess::Member), |engine| engine.slot.record_use(time)).ok()?;
+        Some(status)
     }
 
     /// Returns [`RelayStatus::last_mismatch`](crate::RelayStatus::last_mismatch) of the selected slot.
     pub(crate) fn describe_last_refusal(&self, now: Time) -> Option<(String, Duration)> {
         // These belong to no slot. Where all runs have names, no rank is admitted to the one without, so they must expire.
         let unknown_run = self.unknown_run_refusal.iter().filter(|_| self.slot.key == RunKey::UNNAMED);
-        let mut others = self.other_release_refusal.iter().chain(unknown_run);
-        let refusal = self.slot.last_mismatch.as_ref().or(others.find(|(time, _)| now - *time < RETENTION_DURATION));
-        refusal.map(|(time, description)| (description.clone(), now - *time))
+        let unknown_run = unknown_run.map(|refusal| (refusal.time, refusal.description.clone()));
+        let mut others = self.other_release_refusal.clone().into_iter().chain(unknown_run);
+        let refusal = self.slot.last_mismatch.clone().or(others.find(|(time, _)| now - *time < RETENTION_DURATION));
+        refusal.map(|(time, description)| (description, now - time))
+    }
+
+    /// Like `record_apparent_failure`, if the rank is unknown.
+    pub(crate) fn record_refused_start(&mut self, now: Time, status: String, launch: Option<&LaunchRecord>) {
+        self.record_apparent_failure(now, self.get_first_rank(), status, launch);
     }
 
     /// Shows operators a failed start of `rank`, which fails no submission of another site.

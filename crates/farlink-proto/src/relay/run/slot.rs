@@ -42,6 +42,8 @@ pub(crate) struct RunSlot {
     /// The start and the last moment of the latest period of use.
     use_start_time: Time,
     use_time: Option<Time>,
+    /// The age of that period at `use_start_time`. It is not zero if this relay has learned of the period late.
+    initial_period_age: Duration,
     /// The last use at this relay. Only that is reported, so that two relays cannot keep each other's slots.
     own_use_time: Option<Time>,
 }
@@ -62,6 +64,7 @@ impl RunSlot {
             granted_totals: vec![0; context.job.sites.len()],
             use_start_time: now,
             use_time: None,
+            initial_period_age: Duration::ZERO,
             own_use_time: None,
         })
     }
@@ -69,9 +72,18 @@ impl RunSlot {
     /// Records a use at another relay.
     pub fn record_use(&mut self, time: Time) {
         if !self.is_in_use(time) {
-            self.use_start_time = time;
+            (self.use_start_time, self.initial_period_age) = (time, Duration::ZERO);
         }
         self.use_time = self.use_time.max(Some(time));
+    }
+
+    /// Records the `period_age` of another relay, so that all relays agree on which of two submissions was first.
+    pub fn record_period_age(&mut self, now: Time, period_age: Duration) {
+        self.initial_period_age = self.initial_period_age.max(period_age.saturating_sub(now - self.use_start_time));
+    }
+
+    fn compute_period_age(&self, now: Time) -> Duration {
+        self.initial_period_age.saturating_add(now - self.use_start_time)
     }
 
     pub fn record_own_use(&mut self, now: Time) {
@@ -82,7 +94,8 @@ impl RunSlot {
     /// Returns what other relays need to create this slot, unless it has no name.
     pub fn describe_use(&self, now: Time) -> Option<NamedRunUse> {
         let age = self.own_use_time.map(|time| now - time).filter(|age| *age < USE_TIMEOUT);
-        self.job.get_named_run().map(|run| NamedRunUse { run, age })
+        let period_age = age.map_or(Duration::ZERO, |_| self.compute_period_age(now));
+        self.job.get_named_run().map(|run| NamedRunUse { run, age, period_age })
     }
 
     /// Returns the time since the last use, if there was any.
@@ -147,6 +160,10 @@ impl RunSlot {
         let is_ending = |run: &RunState| !run.run_log.failures.is_empty() && now - run.active_time < EXIT_DURATION;
         if other.membership.runs.iter_runs().any(|(_, run)| is_ending(run)) {
             return Some(Refusal::RunEnding { rank: first_rank });
+        }
+        // The submission that was clearly first keeps the name.
+        if self.compute_period_age(now) > other.compute_period_age(now).saturating_add(CONFLICT_MARGIN) {
+            return None;
         }
         let run_time = self.membership.runs.find_active_time().unwrap_or_default().max(other_run_time);
         let start_time = self.use_start_time.max(other.use_start_time).max(run_time);

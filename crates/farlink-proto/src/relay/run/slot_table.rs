@@ -132,10 +132,11 @@ impl RelayEngine {
     /// Calls `action` in the slot of another relay's report. A slot that is not in use there is not created.
     pub(crate) fn enter_reported_slot(&mut self, now: Time, name: Option<NamedRunUse>, action: impl FnOnce(&mut Self)) {
         match name {
-            Some(NamedRunUse { run, age: Some(age) }) => {
+            Some(NamedRunUse { run, age: Some(age), period_age }) => {
                 // Without room, the ranks of that run get no route through this relay.
                 let _ = self.enter_slot(now, (Some(&run), SlotAccess::Member), |engine| {
                     engine.slot.record_use(now - age);
+                    engine.slot.record_period_age(now, period_age);
                     action(engine)
                 });
             }

@@ -50,7 +50,7 @@ fn notice_of_another_secret_creates_no_slot_and_is_shown_for_ten_minutes() {
 #[test]
 fn refusal_of_another_release_ends_with_a_named_rank_or_after_ten_minutes() {
     let mut engine = RelayEngine::new(Time(0), Context::create_example().job, 0, 1);
-    engine.record_other_release(Time(0), &crate::Refusal::VersionMismatch { relay: 2, client: 1 });
+    engine.record_other_release(Time(0), &crate::Refusal::VersionMismatch { relay: 2, client: 1 }, None);
     let is_shown = |engine: &RelayEngine, seconds| {
         engine.get_status(Time(0) + Duration::from_secs(seconds)).last_mismatch.is_some()
     };
@@ -68,4 +68,29 @@ fn refusal_of_another_release_ends_with_a_named_rank_or_after_ten_minutes() {
         vec![encode_hello(job.compute_digest(), job.get_named_run(), 0, client)],
     );
     assert!(!is_shown(&engine, 1));
+}
+
+#[test]
+fn only_a_submission_of_another_release_is_a_failed_start_and_only_of_its_name() {
+    use crate::{Frame, OperatorRequest, encode_operator_request};
+
+    let job = Context::create_example().job;
+    let named_job = job.derive_run_job(Some(&"member".parse().unwrap()), &[1, 1]).unwrap();
+    let create_hello = |job, request| encode_operator_request(job, 0, request).replace_prefix(&7_u32);
+    let launch = OperatorRequest::ReportLaunch(Default::default());
+    for (hello, expected) in [
+        (create_hello(&job, launch.clone()), [true, false]),
+        (create_hello(&named_job, launch), [false, true]),
+        (create_hello(&job, OperatorRequest::TestRoutes { test_id: 1 }), [false, false]),
+        (Frame::encode_message(false, &(99_u32, [0xff_u8; 2])), [true, true]),
+    ] {
+        let mut engine = RelayEngine::new(Time(0), job.clone(), 0, 1);
+        engine.enter_slot(Time(0), (named_job.get_named_run().as_ref(), SlotAccess::Member), |_| ()).unwrap();
+        let connection = engine.handle_accepted(Time(1), crate::Network::Lan, None);
+        engine.handle_input(Time(1), connection, 0, vec![hello]);
+        let now = Time(0) + Duration::from_secs(1);
+        engine.handle_timeout(now);
+        let statuses = engine.list_statuses(now);
+        assert_eq!([0, 1].map(|index| !statuses[index].1.startup.early_exits.is_empty()), expected);
+    }
 }
