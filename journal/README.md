@@ -249,6 +249,13 @@ Decisions:
 - [The partial files of two attempts formed one checkpoint](bug-partial-files-without-a-discard.md)
 - [A late writer coupled two attempts after a rollback](bug-late-writer-after-a-rollback.md)
 - [The skipped range grows with each failure](bug-skipped-range-grows.md)
+- [Files that the scripts saw late coupled two attempts](bug-files-that-are-seen-late.md)
+- [A rank that had lost its lock in an earlier silence counted as ended](bug-lock-lost-in-an-earlier-silence.md)
+- [A run that the relays had forgotten counted as no join](bug-forgotten-run-counts-as-no-join.md)
+- [A late writer's checkpoint counted as supplied](bug-late-write-counts-as-supplied.md)
+- [A short outage after the join ended the campaign](bug-attempts-without-backoff.md)
+- [`launch` killed the checkpoint of a model that handles errors](bug-launch-kills-a-checkpoint.md)
+- [The loss of a batch host ended the example's chain](bug-lost-batch-host-ends-the-chain.md)
 - [A refused launch stopped a running campaign](bug-refused-launch-stops-a-campaign.md)
 - [A short listing, or a supplied checkpoint, led to a discard](bug-short-listing-discards.md)
 - [The next launch deleted the final checkpoint after a silent rank](bug-discard-after-a-silent-rank.md)

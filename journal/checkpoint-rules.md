@@ -30,7 +30,7 @@ One observation stays ambiguous: site A lists checkpoints that B never has. B ma
 | Option | Why not |
 | --- | --- |
 | No limit on the lead | A listing that is stuck, or has a wrong path from the start, would cost every checkpoint of the attempt |
-| Always wait for late listings | It would add 5 to 60 s to every restart. Without it, a checkpoint that is late at all sites at once is lost, which costs one interval |
+| Always wait for late listings | It adds up to 60 s to every restart. That was a wrong choice: [three ways to mix attempts](bug-files-that-are-seen-late.md) followed from it, and `launch` now waits |
 | Start beside a supplied checkpoint, and skip the discard | The model overwrites it when it gets there, and the partial files stay |
 | An option that confirms a rollback | It would stay in the job script. Removal at every site is the confirmation: one stale listing cannot imitate it |
 | Distrust the first new checkpoint after every failure, for sites without a discard command | A model that completes one checkpoint for each attempt would never progress |
@@ -74,6 +74,9 @@ In each row, two executions give `launch` the same listings, locks and run logs.
 | --- | --- | --- | --- |
 | Attempt 2 completes its first checkpoint at every site, and then fails | One site's file is attempt 1's, which the listing and the discard command did not see for a whole interval | Skip the first new checkpoint after every failure, also with a discard command. It fixed the scripted case, but destroyed a matching checkpoint in 61 of 300 simulated campaigns with correct or briefly wrong listings, against none. A longer delay hides two checkpoints, and defeats it too | List the files from a node that sees them within a minute |
 | A new campaign starts from supplied checkpoints | Every record was lost, and the sites have one number from two attempts | Stop with status 6 if no site has a record and the start is not 0. That refused every campaign from a supplied checkpoint, and the manual's remedy for one lost record: four tests of documented use failed | Keep the records with the checkpoints. With a discard command, one number has two writers only after a late write |
+
+Two more pairs are each other's mirror image. A site that has never listed a checkpoint, or is far behind, has either a broken listing, which needs a stop, or a longer interval or a kill, which need a restart.
+So every limit on the lead has a needless stop on one side, and a lost checkpoint on the other.
 
 A stop in the first row would end any campaign with two failures in adjacent intervals. In the second, a confirming option would stay in the job script, and a stop that a second launch passes proves nothing.
 Removing the records is also the documented way to start a campaign, so no other trace of them, such as the relays' last label, can count as evidence.

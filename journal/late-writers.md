@@ -40,8 +40,7 @@ The first rule accepted a checkpoint after any earlier new one. A change of the 
 of two earlier attempts, one at each site, then wrote 15. That seemed to be the attempt's second checkpoint. Hence the count for each site, and a scripted test.
 With that count, one seed stopped for good: a site that had missed an attempt's start applied its old rule to that attempt's start checkpoint, and the other sites had already marked the earlier ones as unusable. Such a rule is now ignored.
 
-Open: with 1,000 seeds in place of 300, seed 839 of `irregular_campaign_with_late_writers_finishes_from_matching_checkpoints` stops with status 6, because a checkpoint counts as supplied although no user has supplied one.
-Nothing is lost or mixed. The cause is not traced.
+One of 1,000 seeds stopped because [a late write counted as supplied](bug-late-write-counts-as-supplied.md).
 
 ## When the end of a lock proves nothing
 
@@ -52,7 +51,15 @@ The absence of a lock first counted as the end of a rank. It [does so now only o
 A rank on a paused or cut-off node gets no SIGKILL, and may write one more checkpoint over that of a later attempt. So unless the ranks of a failed attempt have provably ended,
 `launch` warns, and no restart uses the first common checkpoint after the newest one of any site. The second one ends that rule, or a later one if every site has such ranks.
 [A successful attempt](bug-discard-after-a-silent-rank.md) is exempt, for the checkpoints that it wrote while no process of an earlier one was visible; the rule then applies to the next attempt.
-`launch` finds such processes by a lock on the `secret_file`, which each rank and its children inherit. [After a rollback](bug-late-writer-after-a-rollback.md), the rule applies only beyond the checkpoints that the user has removed.
+`launch` finds such processes by locks on the `secret_file` and beside the record, which each rank and its children inherit. [After a rollback](bug-late-writer-after-a-rollback.md), the rule applies only beyond the checkpoints that the user has removed.
 
-Open, from an independent, model-run test of campaigns: after a rollback, the late writer's checkpoint counts as the new attempt's newest one, so the next failure skips every checkpoint up to it (4 of 4 runs).
-Leaving its range out of `newest_checkpoint` would assume an unchanged interval, and was not tried.
+## No rule by construction
+
+The remaining cases were reconsidered together. Each rule that would remove them all breaks an ordinary restart:
+
+| Rule | Why not |
+| --- | --- |
+| Start no attempt while an earlier rank may write | A dead node and a paused one look alike, and the lock of either may last forever or end by an eviction |
+| Stop with status 6 where the lineage is unproven | It is unproven after every dead node |
+| Fence the old ranks | Only the model names its files. The example does so, with a directory for each attempt; `launch` could only demand it, which real models do not meet |
+| A listing with each checkpoint's writer or digest | It decides every case, but is [a new interface](checkpoint-rules.md#what-listings-of-numbers-cannot-decide) |

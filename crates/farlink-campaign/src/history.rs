@@ -16,6 +16,9 @@ pub const FORWARDED_LABEL_VARIABLE: &str = "OMPI_FARLINK_LABEL";
 /// The label of the failed start that a launch reports if the relays refuse it. No rank has it.
 pub const REFUSED_LAUNCH_LABEL: &str = "refused-launch";
 
+/// Bounds `Observations::rollback_writers`, and so the notice of an offer.
+const MAX_RANGE_COUNT: usize = 500;
+
 /// One start of every site's command.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Attempt {
@@ -89,8 +92,6 @@ pub(crate) struct Evidence {
     pub unlocked_checkpoint: Option<u64>,
     /// How long the command has run, up to the greatest listing timeout.
     pub duration: Duration,
-    /// The longest time for which the run was healthy and the site listed no new checkpoint, up to a limit.
-    pub quiet_duration: Duration,
 }
 
 /// What shows that the ranks of a site's last attempt write no further checkpoint.
@@ -124,14 +125,14 @@ pub struct Observations {
     pub(crate) is_sealed: bool,
     /// The consecutive launches that have asked for a successor since an attempt started from a newer checkpoint.
     pub(crate) resubmission_count: u32,
-    /// A lower bound of the shortest time between two checkpoints of the site.
-    pub(crate) min_interval: Option<Duration>,
+    /// An estimate of the time between two checkpoints of the site, up to a limit.
+    pub(crate) checkpoint_interval: Duration,
     /// The most checkpoints by which the site's listing has been behind another site's, and has caught up.
     pub(crate) max_lag_count: usize,
     #[serde(default, skip_serializing_if = "EndEvidence::is_default")]
     pub(crate) end_evidence: EndEvidence,
-    /// Like `History::late_writer`, for the attempts before each rollback. One range for all would include every checkpoint
-    /// that the user has gone back from.
+    /// Like `History::late_writer`, for the writers that a start has passed, or that are ahead of it after a rollback. One
+    /// range for all would include every checkpoint that the user has gone back from.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub(crate) rollback_writers: Vec<(LateWriteRange, Vec<Attempt>)>,
 }
@@ -179,8 +180,14 @@ impl History {
     }
 
     fn iter_late_attempts(&self) -> impl Iterator<Item = &Attempt> {
-        let earlier = self.observations.rollback_writers.iter().flat_map(|(_, attempts)| attempts);
+        let earlier = self.iter_unpassed_writers().flat_map(|(_, attempts)| attempts);
         earlier.chain(self.late_writer.iter().flat_map(|(_, attempts)| attempts))
+    }
+
+    /// A writer that a start has passed matters again after a rollback.
+    fn iter_unpassed_writers(&self) -> impl Iterator<Item = &(LateWriteRange, Vec<Attempt>)> {
+        let writers = self.observations.rollback_writers.iter();
+        writers.filter(|(range, _)| self.get_start_checkpoint() <= range.writer.newest_checkpoint)
     }
 
     /// Returns whether the first new checkpoint of the last attempt is unusable, because an earlier rank may write it.
@@ -199,11 +206,11 @@ impl History {
 
     pub(crate) fn iter_late_write_ranges(&self) -> impl Iterator<Item = LateWriteRange> {
         let latest = self.late_writer.iter().map(|&(writer, _)| LateWriteRange { completed_checkpoint: 0, writer });
-        latest.chain(self.observations.rollback_writers.iter().map(|(range, _)| *range))
+        latest.chain(self.iter_unpassed_writers().map(|(range, _)| *range))
     }
 
     pub(crate) fn count_late_attempts(&self) -> usize {
-        self.iter_late_attempts().count()
+        BTreeSet::from_iter(self.iter_late_attempts().map(|attempt| attempt.id)).len()
     }
 
     /// Returns the checkpoint of the last attempt, or 0.
@@ -239,16 +246,17 @@ impl History {
         }
     }
 
-    /// Adds the unknown checkpoints of `listing` after that of the last attempt, with `origin`.
-    pub(crate) fn record_listing(&mut self, listing: &BTreeSet<u64>, origin: Origin) {
+    /// Adds the unknown checkpoints of `listing` after that of the last attempt.
+    pub(crate) fn record_listing(&mut self, listing: &BTreeSet<u64>) {
         let Some(attempt) = self.last_attempt.filter(|_| !self.observations.is_sealed) else { return };
         for checkpoint in listing.iter().filter(|checkpoint| **checkpoint > attempt.checkpoint) {
-            self.origins.entry(*checkpoint).or_insert(origin);
+            self.origins.entry(*checkpoint).or_insert(attempt.into());
         }
     }
 
-    pub(crate) fn attribute_to_last_attempt(&mut self, checkpoint: u64) {
-        self.origins.extend(self.last_attempt.map(|attempt| (checkpoint, attempt.into())));
+    /// Returns the number of recorded checkpoints that the last attempt has written.
+    pub(crate) fn count_written_checkpoints(&self) -> usize {
+        self.origins.values().filter(|origin| Some(**origin) == self.last_attempt.map(Origin::from)).count()
     }
 
     /// Records that `attempt` starts while the site may have the `checkpoints`, and no others after that of `attempt`.
@@ -266,13 +274,18 @@ impl History {
             (checkpoint, if is_usable { self.find_origin(checkpoint) } else { Origin::Ambiguous })
         };
         let origins = earlier.chain(checkpoints.iter().copied()).map(find_entry).collect();
-        self.remove_passed_writers(selection);
-        if let Some((removed_checkpoint, newest_checkpoint)) = selection.before_rollback {
-            self.move_to_rollback_writers(self.get_start_checkpoint());
-            self.add_late_writer(newest_checkpoint, earlier_ranks);
-            self.move_to_rollback_writers(removed_checkpoint);
-        } else {
-            self.add_late_writer(selection.newest_checkpoint, earlier_ranks);
+        self.pass_late_writers(selection);
+        for &(completed_checkpoint, newest_checkpoint) in &selection.later_ranges {
+            if let Some((writer, attempts)) = self.create_late_writer(newest_checkpoint, earlier_ranks) {
+                self.add_rollback_writer(LateWriteRange { completed_checkpoint, writer }, attempts);
+            }
+        }
+        if selection.is_rollback {
+            self.move_to_rollback_writers();
+        } else if let Some((writer, attempts)) = self.create_late_writer(selection.newest_checkpoint, earlier_ranks) {
+            let (first_writer, all_attempts) = self.late_writer.get_or_insert((writer, Vec::new()));
+            first_writer.include_writer(writer);
+            all_attempts.extend(attempts);
         }
         *self = Self {
             last_attempt: Some(attempt),
@@ -295,35 +308,53 @@ impl History {
         };
     }
 
-    /// A late writer ends only when an attempt has passed it. The end of its lock may be an eviction.
-    fn remove_passed_writers(&mut self, selection: &Selection) {
+    /// No late writer ever leaves the record: the end of its lock may be an eviction, and the user may go back before it.
+    fn pass_late_writers(&mut self, selection: &Selection) {
         let Selection { checkpoint, newest_checkpoint, may_precede_late_write, .. } = *selection;
         let last_attempt = self.last_attempt.filter(|_| may_precede_late_write);
         let successor = last_attempt.map(|attempt| LateWriter { attempt_number: attempt.number, newest_checkpoint });
-        let retain_writer = |writer: &mut LateWriter| {
-            let remaining = if checkpoint > writer.newest_checkpoint { successor } else { Some(*writer) };
-            *writer = remaining.unwrap_or(*writer);
-            remaining.is_some()
-        };
-        self.late_writer.take_if(|(writer, _)| !retain_writer(writer));
-        self.observations.rollback_writers.retain_mut(|(range, _)| retain_writer(&mut range.writer));
-    }
-
-    /// Adds the last attempt, after which no site has had a checkpoint beyond `newest_checkpoint`.
-    fn add_late_writer(&mut self, newest_checkpoint: u64, earlier_ranks: EarlierRanks) {
-        let may_run = earlier_ranks != EarlierRanks::LastEnded;
-        if let Some(last_attempt) = self.last_attempt.filter(|_| may_run) {
-            let new_writer = LateWriter { attempt_number: last_attempt.number, newest_checkpoint };
-            let (writer, attempts) = self.late_writer.get_or_insert((new_writer, Vec::new()));
-            writer.newest_checkpoint = writer.newest_checkpoint.max(newest_checkpoint);
-            attempts.extend((earlier_ranks == EarlierRanks::MayRun).then_some(last_attempt));
+        let passed_checkpoints = self.get_start_checkpoint()..checkpoint;
+        for (LateWriteRange { writer, .. }, _) in &mut self.observations.rollback_writers {
+            *writer = successor.filter(|_| passed_checkpoints.contains(&writer.newest_checkpoint)).unwrap_or(*writer);
+        }
+        if let Some((_, attempts)) =
+            self.late_writer.clone().filter(|(writer, _)| checkpoint > writer.newest_checkpoint)
+        {
+            self.move_to_rollback_writers();
+            self.late_writer = successor.map(|writer| (writer, attempts));
         }
     }
 
-    /// The late writer writes only greater numbers than `completed_checkpoint`.
-    fn move_to_rollback_writers(&mut self, completed_checkpoint: u64) {
+    /// Returns what the last attempt may have left, if no site has had a checkpoint beyond `newest_checkpoint` after it.
+    fn create_late_writer(
+        &self,
+        newest_checkpoint: u64,
+        earlier_ranks: EarlierRanks,
+    ) -> Option<(LateWriter, Vec<Attempt>)> {
+        let attempt = self.last_attempt.filter(|_| earlier_ranks != EarlierRanks::LastEnded)?;
+        let attempts = Vec::from_iter((earlier_ranks == EarlierRanks::MayRun).then_some(attempt));
+        Some((LateWriter { attempt_number: attempt.number, newest_checkpoint }, attempts))
+    }
+
+    /// The late writer writes only greater numbers than the checkpoint of the last attempt.
+    fn move_to_rollback_writers(&mut self) {
         if let Some((writer, attempts)) = self.late_writer.take() {
-            self.observations.rollback_writers.push((LateWriteRange { completed_checkpoint, writer }, attempts));
+            self.add_rollback_writer(
+                LateWriteRange { completed_checkpoint: self.get_start_checkpoint(), writer },
+                attempts,
+            );
+        }
+    }
+
+    fn add_rollback_writer(&mut self, range: LateWriteRange, attempts: Vec<Attempt>) {
+        let writers = &mut self.observations.rollback_writers;
+        writers.push((range, attempts));
+        if writers.len() > MAX_RANGE_COUNT {
+            // One range covers the two lowest ones, and the checkpoints between them.
+            writers.sort_by_key(|(range, _)| range.completed_checkpoint);
+            let (second, attempts) = writers.remove(1);
+            writers[0].0.writer.include_writer(second.writer);
+            writers[0].1.extend(attempts);
         }
     }
 }
@@ -331,6 +362,19 @@ impl History {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn ranges_beyond_the_limit_are_merged_and_leave_no_writer_out() {
+        let mut history = History::default();
+        for attempt_number in (1..=2 * MAX_RANGE_COUNT as u64).rev() {
+            let writer = LateWriter { attempt_number, newest_checkpoint: 10 * attempt_number + 5 };
+            history
+                .add_rollback_writer(LateWriteRange { completed_checkpoint: 10 * attempt_number, writer }, Vec::new());
+        }
+        let ranges = history.list_skipped_ranges();
+        assert_eq!((ranges.len(), &ranges[..2]), (MAX_RANGE_COUNT, &[(10, 5015), (5020, 5025)][..]));
+        assert_eq!(history.observations.rollback_writers[0].0.writer.attempt_number, 1);
+    }
 
     #[test]
     fn longest_label_has_the_attempt_and_the_run_name() {

@@ -20,6 +20,13 @@ pub(crate) struct LateWriter {
     pub newest_checkpoint: u64,
 }
 
+impl LateWriter {
+    pub fn include_writer(&mut self, other: Self) {
+        self.attempt_number = self.attempt_number.min(other.attempt_number);
+        self.newest_checkpoint = self.newest_checkpoint.max(other.newest_checkpoint);
+    }
+}
+
 /// A late writer with its lower limit, which matters once the user has gone back to an earlier checkpoint.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct LateWriteRange {

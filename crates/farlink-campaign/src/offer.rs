@@ -30,6 +30,8 @@ pub(crate) struct Offer {
     /// See `Observations::max_lag_count`.
     pub max_lag_count: usize,
     pub inventory: Result<Inventory, Outcome>,
+    /// Whether a listing has begun so long after the last attempt that it must see all its files.
+    pub is_complete: bool,
     /// Whether the site has repeated its listing until the listing timeout.
     pub is_final: bool,
     pub late_write_ranges: Vec<LateWriteRange>,
@@ -107,8 +109,8 @@ impl Proposal {
         let id = u64::from_le_bytes(*digest.first_chunk().expect("a digest has 32 bytes"));
         let last_number = offers.iter().map(|offer| offer.get_last_number()).max().unwrap_or(0);
         let selection = select_checkpoint(job, offers);
-        let is_premature = !selection.as_ref().is_ok_and(|selection| selection.are_listings_consistent)
-            && !offers.iter().all(|offer| offer.is_final);
+        let is_consistent = selection.as_ref().is_ok_and(|selection| selection.are_listings_consistent);
+        let is_premature = !offers.iter().all(|offer| if is_consistent { offer.is_complete } else { offer.is_final });
         let decision = selection.and_then(|selection @ Selection { checkpoint, .. }| {
             let find_exhaustion = |offer: &&Offer| {
                 let (exhausted, outcome) = offer.exhausted_checkpoint.as_ref()?;

@@ -3,7 +3,7 @@
 //! An attempt discards or overwrites everything after its checkpoint. So it starts only from the greatest checkpoint that
 //! one attempt of this campaign has written at every site, and only if nothing after that must be kept.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use farlink_config::Job;
 
@@ -24,15 +24,17 @@ pub(crate) struct Selection {
     pub campaign_id: Option<u64>,
     /// The numbers that no attempt may read.
     pub unusable_checkpoints: BTreeSet<u64>,
-    /// The greatest checkpoint that an attempt has written at any site, or `checkpoint`.
+    /// The greatest checkpoint that an attempt has written at any site, or `checkpoint`, apart from `later_ranges`.
     pub newest_checkpoint: u64,
     /// The greatest checkpoint that all sites list from one attempt, also if a late writer makes it unusable.
     pub reached_checkpoint: u64,
     /// Whether only the success of its attempt makes `checkpoint` usable. A late writer's may then still follow.
     pub may_precede_late_write: bool,
-    /// Present if the user has removed later checkpoints at every site: the values that `checkpoint` and
-    /// `newest_checkpoint` would have with them.
-    pub before_rollback: Option<(u64, u64)>,
+    /// Whether the user has removed later checkpoints at every site.
+    pub is_rollback: bool,
+    /// Where else the last attempt may have ended, as pairs of a checkpoint that it has then completed and the newest one:
+    /// among the removed checkpoints, or at those that a late writer from before a rollback may have written in its place.
+    pub later_ranges: Vec<(u64, u64)>,
     /// Whether no listing lacks a later checkpoint that a record, another listing or a signal leads to expect.
     pub are_listings_consistent: bool,
     /// Describes the later checkpoints that the attempt gives up.
@@ -192,11 +194,12 @@ impl<'a> Survey<'a> {
                  missing checkpoints; or, {remedy}"
             ));
         }
-        let find_newest = |sets: &[CheckpointSet]| {
-            let written = sets.iter().flatten().filter(|(_, origin)| *origin != Origin::Supplied);
-            written.map(|(number, _)| *number).fold(checkpoint, u64::max)
+        let mut newest_checkpoints = self.find_newest_checkpoints(checkpoint);
+        let newest_checkpoint = newest_checkpoints.values().copied().fold(checkpoint, u64::max);
+        let (newest_checkpoint, later_ranges) = match confirmed.last().filter(|_| is_rollback) {
+            Some(&(removed, _)) => (checkpoint, vec![(removed, newest_checkpoint.max(removed))]),
+            None => (newest_checkpoints.remove(&checkpoint).unwrap_or(checkpoint), Vec::from_iter(newest_checkpoints)),
         };
-        let removed_checkpoint = confirmed.last().map(|(number, _)| *number).filter(|_| is_rollback);
         let has_leftover = self.listed.iter().flatten().any(|(number, _)| *number > checkpoint);
         let warning = match confirmed.last() {
             Some((newest, _)) => {
@@ -211,15 +214,28 @@ impl<'a> Survey<'a> {
             checkpoint,
             campaign_id: self.find_campaign_id(),
             unusable_checkpoints: self.unusable_checkpoints.clone(),
-            newest_checkpoint: find_newest(if is_rollback { &self.listed } else { &self.known }),
+            newest_checkpoint,
             reached_checkpoint: self.matching.last().map_or(checkpoint, |(number, _)| *number),
             may_precede_late_write: self.unpassed.contains(start),
-            before_rollback: removed_checkpoint.map(|number| (number, find_newest(&self.known).max(number))),
+            is_rollback,
+            later_ranges,
             are_listings_consistent: !is_rollback
                 && self.listed.iter().all(|set| iter_later(set, checkpoint).next().is_none())
                 && !(0..self.offers.len()).any(|site| self.lacks_signal_checkpoint(site)),
             warning,
         })
+    }
+
+    /// Divides the written checkpoints after `checkpoint` at the lower limit of each late writer. Returns the newest one
+    /// of each part, by the limit before it.
+    fn find_newest_checkpoints(&self, checkpoint: u64) -> BTreeMap<u64, u64> {
+        let ranges = self.offers.iter().flat_map(|offer| &offer.late_write_ranges);
+        let limits = BTreeSet::from_iter(ranges.map(|range| range.completed_checkpoint));
+        let written =
+            self.known.iter().flatten().filter(|(number, origin)| *number > checkpoint && *origin != Origin::Supplied);
+        let find_limit = |number| limits.range(checkpoint..number).next_back().copied().unwrap_or(checkpoint);
+        let numbers = BTreeSet::from_iter(written.map(|(number, _)| *number));
+        numbers.into_iter().map(|number| (find_limit(number), number)).collect()
     }
 
     /// Returns whether the command of `site` has succeeded after a signal, and the site knows no checkpoint of that attempt.

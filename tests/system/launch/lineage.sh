@@ -81,9 +81,9 @@ exec "$@"
 END
   chmod +x leave_writer
   create_checkpoint_scripts
-  local options=(--list-checkpoints ./list --discard-checkpoints ./discard -- ./run_ranks farlink exec)
-  start_launch ocean "${options[@]}" "${ocean_options[@]}" -- ./leave_writer ./lineage_model 130 60
-  start_launch atmosphere "${options[@]}" -- ./lineage_model 130 10
+  local options=(--list-checkpoints ./list --discard-checkpoints ./discard -- ./run_ranks)
+  start_launch ocean "${options[@]}" "${ocean_wrapper[@]}" farlink exec "${ocean_options[@]}" -- ./leave_writer ./lineage_model 130 60
+  start_launch atmosphere "${options[@]}" farlink exec -- ./lineage_model 130 10
   wait_for_output '^1$' pgrep --count --runstates T -x lineage_model
   echo > resume
   wait_for_output written cat late
@@ -92,14 +92,36 @@ END
   expect_lineage '0 60 60'
 }
 
-# The ocean's ranks lock a copy of the secret, as on a node with its own disk.
+# The ocean's ranks lock only a copy of the secret, as on a node with its own disk.
 late_writer_with_an_invisible_lock_is_not_read() {
   mkdir node
   cp job.toml job.secret node
-  local ocean_options=(--config node/job.toml)
+  local ocean_options=(--config node/job.toml) ocean_wrapper=(env FARLINK_LOCK_FILE=missing)
   late_writer_beside_a_shorter_interval_is_not_read
   wait_for_output 'sees no lock of rank 0' cat ocean.log
   expect_status 1 grep -E 'sees no lock|may still write' atmosphere.log
+}
+
+# The ocean's ranks see the directory of the record. Each kill waits until its launch has seen their locks.
+copy_of_the_secret_on_each_node_costs_no_checkpoint() {
+  mkdir node
+  cp job.toml job.secret node
+  echo 15 stop > fault-1-atmosphere-1
+  echo 25 stop > fault-2-atmosphere-1
+  local ocean_prefix='env FARLINK_CONFIG=node/job.toml' attempt site
+  start_lineage_launches 30 10
+  for attempt in 1 2; do
+    wait_for_output '^4$' grep -c "^$attempt " starts
+    wait_for_output '^1$' pgrep --count --runstates T -x lineage_model
+    for site in ocean atmosphere; do
+      wait_for_output "\"${attempt}0\":" cat ./*.$site.campaign
+      wait_for_output '^0$' grep -c end_evidence ./*.$site.campaign
+    done
+    kill -KILL "$(pgrep --runstates T -x lineage_model)"
+  done
+  expect_outcomes 0 '"attempt":3,'
+  expect_status 1 grep 'sees no lock' ocean.log
+  expect_lineage '0 10 20'
 }
 
 # The kill stands for the eviction of a silent node: its lock ends, and so does the attempt, long before rank_timeout.

@@ -34,6 +34,7 @@ test_cases!(
     partial_files_without_a_discard_command_never_mix_attempts,
     late_writer_beside_a_shorter_interval_is_not_read,
     late_writer_with_an_invisible_lock_is_not_read,
+    copy_of_the_secret_on_each_node_costs_no_checkpoint,
     late_writer_that_loses_its_lock_in_a_silence_is_not_read,
     short_and_failed_listings_destroy_nothing,
     rollback_and_supplied_checkpoints_need_every_site,

@@ -6,7 +6,7 @@ use std::time::Duration;
 use farlink_proto::Time;
 
 use super::attempt::AttemptState;
-use super::listings::{MIN_LISTING_INTERVAL, compute_leftover_window};
+use super::listings::MIN_LISTING_INTERVAL;
 use super::{Action, Launcher, Listing, Phase};
 use crate::history::{EarlierRanks, EndEvidence};
 use crate::offer::{Inventory, Offer, Proposal, describe_listing_error};
@@ -96,10 +96,12 @@ impl Launcher {
                 let first_time = agreement.first_listing_time.unwrap_or(now);
                 let start_time = agreement.exit_time.filter(|_| listing.is_ok()).unwrap_or(first_time);
                 let final_time = (start_time + listing_timeout).max(first_time + MIN_REPETITION_TIME);
-                agreement.is_final |= agreement.pending_listing_time.take() >= Some(final_time);
+                let begin_time = agreement.pending_listing_time.take();
+                let is_complete = begin_time >= Some(self.visibility_time);
+                agreement.is_final |= is_complete && begin_time >= Some(final_time);
                 let is_final = agreement.is_final;
                 agreement.listing = Some((now, listing.clone()));
-                self.status.offer = Some(self.create_offer(&listing, is_final));
+                self.status.offer = Some(self.create_offer(&listing, is_complete, is_final));
             }
             Phase::Preparing(Preparation { attempt, next_listing_time, end_time, .. }) => match listing {
                 Ok(listing) if listing.contains(&attempt.checkpoint) => self.start_attempt(now, listing),
@@ -127,7 +129,7 @@ impl Launcher {
         self.history.observations.evidence.duration.min(limit).max(MIN_LISTING_TIMEOUT)
     }
 
-    fn create_offer(&self, listing: &Listing, is_final: bool) -> Offer {
+    fn create_offer(&self, listing: &Listing, is_complete: bool, is_final: bool) -> Offer {
         let exhausted = self.repeated_failures.as_ref();
         let exhausted = exhausted.filter(|(_, count, _)| *count >= self.settings.max_repeated_failures);
         let exhausted_checkpoint = exhausted.map(|(checkpoint, count, fault)| {
@@ -147,6 +149,7 @@ impl Launcher {
                 Ok(listing) => Ok(Inventory::new(&self.history, listing)),
                 Err(error) => Err(describe_listing_error(self.get_site_name(self.settings.site), error)),
             },
+            is_complete,
             is_final,
             late_write_ranges: self.history.iter_late_write_ranges().collect(),
             late_attempt_count: self.history.count_late_attempts(),
@@ -265,11 +268,8 @@ impl Launcher {
         let may_exist = |checkpoint: &u64| !self.settings.can_discard || *checkpoint <= attempt.checkpoint;
         checkpoints.extend(listing.iter().copied().chain(recorded).filter(may_exist));
         let (attempt, reached_checkpoint) = (*attempt, selection.reached_checkpoint);
-        let leftover_end_time = self.leftover_end_time.max(now + compute_leftover_window(&self.history.observations));
         self.status.newest_checkpoint = 0;
         self.history.begin_attempt(attempt, selection, &checkpoints, earlier_ranks);
-        // A late writer already makes the first new checkpoint unusable, and a second mark would cost the next one too.
-        self.leftover_end_time = if self.history.has_late_writer() { now } else { leftover_end_time };
         (self.started_count, self.status.is_running, self.wait_start_time) = (self.started_count + 1, true, now);
         self.phase = Phase::Attempting(Box::new(AttemptState::new(now, attempt, reached_checkpoint, is_locked)));
         self.actions.push_back(Action::StartAttempt(

@@ -6,7 +6,7 @@ use farlink_config::{Job, LABEL_VARIABLE, RunLabel, describe_label};
 use farlink_proto::{RunLog, Time};
 
 use super::agreement::{Agreement, MAX_LISTING_TIMEOUT};
-use super::listings::{MIN_LISTING_INTERVAL, PaceMonitor};
+use super::listings::{MIN_LISTING_INTERVAL, PaceMonitor, compute_visibility_delay};
 use super::silence::SilenceMonitor;
 use super::survivors::SurvivorMonitor;
 use super::{Action, CommandExit, DEADLINE_SIGNAL_ID, Launcher, OBSERVED_SIGNAL_ID, Phase};
@@ -21,6 +21,7 @@ const RESTART_KILL_DELAY: Duration = Duration::from_millis(500);
 /// The same if no attempt follows. A site's launcher may need it to end its ranks on other nodes.
 pub const FINAL_KILL_DELAY: Duration = Duration::from_secs(10);
 /// The delay after an attempt whose ranks have not joined, as during an outage of the file system or the batch system.
+/// After a join, the delay counts from the attempt's start, and applies only from the second failure on.
 const FIRST_BACKOFF: Duration = Duration::from_secs(5);
 /// Each further failure from the same checkpoint multiplies that delay by this, up to the maximum.
 const BACKOFF_FACTOR: u32 = 4;
@@ -41,8 +42,6 @@ pub(super) struct AttemptState {
     pub unlocked_checkpoint: Option<u64>,
     pub survivors: SurvivorMonitor,
     pub pace: PaceMonitor,
-    /// The checkpoint that is unusable because it was listed too soon.
-    pub possible_leftover: Option<u64>,
     has_joined: bool,
     /// The runs with the attempt's label, in the order in which relays have reported them. A script may start several.
     run_ids: Vec<u64>,
@@ -88,7 +87,6 @@ impl AttemptState {
             unlocked_checkpoint: (!is_locked).then_some(attempt.checkpoint),
             survivors: SurvivorMonitor::default(),
             pace: PaceMonitor::default(),
-            possible_leftover: None,
             has_joined: false,
             run_ids: Vec::new(),
             has_settled: false,
@@ -269,6 +267,7 @@ impl Launcher {
             _ if self.status.is_running => {
                 self.check_site_silence(now);
                 self.supervise_command(now);
+                self.request_lock_probe();
                 self.request_interim_listing(now);
             }
             Some((exit, sequence)) => {
@@ -280,17 +279,14 @@ impl Launcher {
                     self.status.report = Some(report);
                     self.ended_attempt = Some(state.attempt).filter(|_| !has_succeeded);
                     let Phase::Attempting(state) = &mut self.phase else { return };
-                    (state.exit, state.survivors.has_never_joined) = (None, has_answer && !state.has_joined);
+                    state.exit = None;
+                    state.survivors.has_never_joined =
+                        has_answer && !state.has_joined && !state.survivors.has_answer_gap;
                     if has_succeeded {
                         // The last checkpoint may have been in progress when the lock ended, unless a later signal has asked for it.
                         let unlocked_checkpoint =
                             state.unlocked_checkpoint.filter(|_| !state.was_locked || state.has_signal());
-                        let possible_leftover = state.possible_leftover;
                         self.update_history(|history| {
-                            // The attempt has replaced all of it, or has reached it at no site.
-                            possible_leftover
-                                .into_iter()
-                                .for_each(|checkpoint| history.attribute_to_last_attempt(checkpoint));
                             let evidence = &mut history.observations.evidence;
                             (evidence.has_succeeded, evidence.unlocked_checkpoint) = (true, unlocked_checkpoint);
                         });
@@ -312,10 +308,15 @@ impl Launcher {
         let deadline_stop = self.is_deadline_near(now).then(|| self.describe_deadline());
         let is_overdue = self.find_deadline().is_some_and(|deadline| now >= deadline);
         let grace_period = self.compute_grace_period();
+        let is_cut = !(0..self.link_times.len()).all(|site| self.is_linked(now, site));
         let Phase::Attempting(state) = &mut self.phase else { return };
         state.fault = state.fault.take().or(fault.or(timeout).map(|fault| (now, fault)));
         state.stop_request = state.stop_request.take().or(deadline_stop.clone());
-        let expired_fault = state.fault.clone().filter(|(time, _)| now - *time >= grace_period);
+        // After a failed link, every site can write a checkpoint, and no attempt could start before the cut ends.
+        let expired_fault = state.fault.clone().filter(|(time, fault)| {
+            let may_write = is_cut && state.has_joined && fault.kind == OutcomeKind::LinkFailed;
+            now - *time >= grace_period && (!may_write || now - *time >= self.settings.job.checkpoint_timeout)
+        });
         let reason = state.cancellation.clone().or(expired_fault.map(|(_, fault)| fault));
         if let Some(reason) = reason.or(deadline_stop.filter(|_| is_overdue)).filter(|_| !state.is_terminated) {
             state.is_terminated = true;
@@ -404,7 +405,7 @@ impl Launcher {
     /// Decides from the reports on the attempt whether to stop, to restart or to wait.
     fn conclude_attempt(&mut self, now: Time) {
         let Phase::Attempting(state) = &self.phase else { return };
-        let AttemptState { attempt, reached_checkpoint, has_joined, exit_time, .. } = **state;
+        let AttemptState { attempt, reached_checkpoint, has_joined, start_time, exit_time, .. } = **state;
         let own_fault =
             self.status.report.as_ref().and_then(|report| Some((self.settings.site, report.fault.clone()?)));
         let find_fault =
@@ -452,8 +453,14 @@ impl Launcher {
                     earlier.map_or((reached_checkpoint, 1), |(checkpoint, count, _)| (checkpoint, count + 1));
                 self.repeated_failures = Some((checkpoint, count, fault.clone()));
                 let backoff = FIRST_BACKOFF.saturating_mul(BACKOFF_FACTOR.saturating_pow(count - 1)).min(MAX_BACKOFF);
-                let is_delayed = !has_joined && count < self.settings.max_repeated_failures;
-                let resume_time = if is_delayed { now + backoff } else { now };
+                let has_progress = self.history.iter_new_checkpoints().any(|number| number > reached_checkpoint);
+                let resume_time = match has_joined {
+                    _ if count >= self.settings.max_repeated_failures => now,
+                    false => now + backoff,
+                    true if count > 1 && !has_progress => start_time + backoff,
+                    true => now,
+                };
+                self.visibility_time = now + compute_visibility_delay(&self.settings, &self.history);
                 self.phase = Phase::Agreeing(Agreement::after_attempt(exit_time, resume_time));
                 self.actions.push_back(Action::ReportRestart(fault));
                 None

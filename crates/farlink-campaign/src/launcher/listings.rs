@@ -9,8 +9,8 @@ use std::time::Duration;
 use farlink_proto::Time;
 
 use super::agreement::{MAX_LISTING_TIMEOUT, MIN_REPETITION_TIME};
-use super::{Action, Launcher, Listing, Phase};
-use crate::history::Origin;
+use super::{Action, Launcher, Listing, Phase, Settings};
+use crate::history::EndEvidence;
 use crate::{History, Observations, Outcome, OutcomeKind};
 
 /// The interval between two interim listings is the attempt's age divided by this, within the next two limits.
@@ -18,8 +18,10 @@ const AGE_DIVISOR: u32 = 16;
 /// The least interval between two listings, and the delay of an attempt's first one.
 pub(super) const MIN_LISTING_INTERVAL: Duration = Duration::from_secs(1);
 const MAX_LISTING_INTERVAL: Duration = Duration::from_mins(1);
-/// A longer time without a checkpoint changes no decision, and so needs no new record.
-const MAX_QUIET_DURATION: Duration = MAX_LISTING_TIMEOUT.saturating_mul(2);
+/// A longer checkpoint interval changes no decision, and so needs no new record.
+const MAX_CHECKPOINT_INTERVAL: Duration = MAX_LISTING_TIMEOUT.saturating_mul(2);
+/// The listings are too far apart to measure half an interval below this.
+const MIN_VISIBILITY_DELAY: Duration = MIN_LISTING_INTERVAL.saturating_mul(3);
 /// The longest wait for the listings at the end of a launch. Slurm kills a cancelled job after 30 s.
 pub(super) const LAST_LISTINGS_TIMEOUT: Duration = Duration::from_secs(20);
 
@@ -37,8 +39,10 @@ pub(super) struct LastListings {
 /// What the listings beside one command have shown about the site's pace.
 #[derive(Default)]
 pub(super) struct PaceMonitor {
-    /// The first listing of the run or with its newest checkpoint, and the last listing since then.
-    quiet_period: Option<(Time, Time)>,
+    /// `Observations::checkpoint_interval` before the attempt.
+    earlier_interval: Option<Duration>,
+    /// The age of the attempt and the number of its checkpoints, at the first listing with one, and the last with a new one.
+    progress: Option<[(Duration, u32); 2]>,
     /// The newest checkpoint of the other sites when the pending listing began.
     peer_checkpoint: u64,
     /// By this site's newest checkpoint, the newest one of another site at that time, until this site lists that.
@@ -46,21 +50,29 @@ pub(super) struct PaceMonitor {
 }
 
 impl PaceMonitor {
-    /// Adds the `listing` of a healthy run to the observations of `history`, which does not have its checkpoints yet.
-    fn record_listing(&mut self, now: Time, listing: &BTreeSet<u64>, history: &mut History) {
-        let previous = history.iter_new_checkpoints().next_back();
-        let known = previous.unwrap_or(history.get_start_checkpoint());
-        let newest = listing.last().map_or(known, |last| known.max(*last));
-        let observations = &mut history.observations;
-        let (mut start_time, end_time) = self.quiet_period.unwrap_or((now, now));
-        if newest > known {
-            let interval = previous.map(|_| (end_time - start_time).min(MAX_QUIET_DURATION));
-            observations.min_interval = observations.min_interval.into_iter().chain(interval).min();
-            start_time = now;
+    /// Updates the checkpoint interval of `history`, which has the listing of a healthy run. `age` is that of the attempt.
+    fn estimate_interval(&mut self, age: Duration, history: &mut History) {
+        let earlier_interval = *self.earlier_interval.get_or_insert(history.observations.checkpoint_interval);
+        let count = history.count_written_checkpoints() as u32;
+        if count > self.progress.map_or(0, |[_, (_, count)]| count) {
+            self.progress.get_or_insert([(age, count); 2])[1] = (age, count);
         }
-        self.quiet_period = Some((start_time, now));
-        observations.evidence.quiet_duration =
-            observations.evidence.quiet_duration.max(now - start_time).min(MAX_QUIET_DURATION);
+        let interval = match self.progress {
+            None => earlier_interval.max(age),
+            Some([_, (last_age, _)]) if age - last_age >= MAX_CHECKPOINT_INTERVAL => MAX_CHECKPOINT_INTERVAL,
+            // The first checkpoint may come early, as after a start from that of a signal.
+            Some([(first_age, first_count), (last_age, _)]) => (last_age - first_age)
+                .checked_div(count - first_count)
+                .unwrap_or(earlier_interval)
+                .max(last_age / count),
+        };
+        history.observations.checkpoint_interval = interval.min(MAX_CHECKPOINT_INTERVAL);
+    }
+
+    /// Adds the `listing` of a healthy run to the observations of `history`.
+    fn record_listing(&mut self, listing: &BTreeSet<u64>, history: &mut History) {
+        let newest = history.iter_new_checkpoints().next_back().unwrap_or(history.get_start_checkpoint());
+        let observations = &mut history.observations;
         if self.peer_checkpoint > newest {
             self.lags.insert(newest, self.peer_checkpoint);
         }
@@ -70,16 +82,13 @@ impl PaceMonitor {
     }
 }
 
-/// Returns how soon after the next start a first checkpoint may be a leftover of the last attempt, which a cache has hidden
-/// from the agreement and from the discard command. The next attempt needs about one interval for its own.
-pub(super) fn compute_leftover_window(Observations { evidence, min_interval, .. }: &Observations) -> Duration {
-    let window = (evidence.quiet_duration * 3 / 4).min(min_interval.unwrap_or(Duration::MAX) / 2);
-    // The listings are too far apart to measure a shorter time.
-    if evidence.has_succeeded || window < MIN_REPETITION_TIME {
-        Duration::ZERO
-    } else {
-        window.min(MAX_LISTING_TIMEOUT)
-    }
+/// Returns for how long after the end of the last attempt the listing and the discard command may miss its files: half
+/// the checkpoint interval, and at most a minute. See `journal/bug-files-that-are-seen-late.md`.
+pub(super) fn compute_visibility_delay(settings: &Settings, history: &History) -> Duration {
+    let Observations { checkpoint_interval, end_evidence, .. } = history.observations;
+    let delay = checkpoint_interval / 2;
+    let has_delay = settings.has_checkpoints && end_evidence != EndEvidence::NoJoin && delay >= MIN_VISIBILITY_DELAY;
+    if has_delay { delay } else { Duration::ZERO }
 }
 
 impl Launcher {
@@ -87,7 +96,6 @@ impl Launcher {
     /// before the listing. An error has no effect.
     pub fn handle_interim_listing(&mut self, now: Time, listing: Listing, is_locked: bool) {
         let mut history = self.history.clone();
-        let Some(attempt) = history.get_last_attempt() else { return };
         match &mut self.phase {
             Phase::Attempting(state) => {
                 let interval = (now - state.start_time) / AGE_DIVISOR;
@@ -100,25 +108,19 @@ impl Launcher {
                 if self.status.is_running {
                     history.observations.evidence.duration = (now - state.start_time).min(MAX_LISTING_TIMEOUT);
                 }
-                let first_checkpoint = listing
-                    .iter()
-                    .copied()
-                    .find(|checkpoint| *checkpoint > attempt.checkpoint && !history.has_checkpoint(*checkpoint));
+                history.record_listing(&listing);
                 if state.is_healthy_run() && !state.is_ending() {
-                    state.pace.record_listing(now, &listing, &mut history);
+                    state.pace.estimate_interval(now - state.start_time, &mut history);
+                    state.pace.record_listing(&listing, &mut history);
                 }
-                // The last checkpoint of a run may come at any time.
-                if now < self.leftover_end_time && !state.is_ending() && first_checkpoint.is_some() {
-                    history.record_listing(&first_checkpoint.into_iter().collect(), Origin::Ambiguous);
-                    (self.leftover_end_time, state.possible_leftover) = (now, first_checkpoint);
-                }
-                history.record_listing(&listing, attempt.into());
                 self.status.newest_checkpoint = listing.last().copied().unwrap_or(0);
             }
             Phase::Lingering { .. } => {
                 let Some(LastListings { seal_time, pending_time: Some(start_time), .. }) = self.last_listings else {
                     return;
                 };
+                // The next listing may not show the checkpoint of a process that ends just before it.
+                let seal_time = seal_time.filter(|_| !is_locked);
                 let is_last = seal_time.is_none_or(|time| start_time >= time);
                 self.last_listings = (!is_last).then_some(LastListings {
                     seal_time,
@@ -126,12 +128,17 @@ impl Launcher {
                     next_time: seal_time.unwrap_or(now),
                 });
                 let Ok(listing) = listing else { return };
-                history.record_listing(&listing, attempt.into());
-                history.observations.is_sealed |= is_last && seal_time.is_some() && !is_locked;
+                history.record_listing(&listing);
+                history.observations.is_sealed |= is_last && seal_time.is_some();
             }
             _ => {}
         }
         self.update_history(|current| *current = history);
+    }
+
+    /// Returns the time until the listings have every file of the last attempt, before which no attempt starts.
+    pub fn compute_visibility_wait(&self, now: Time) -> Duration {
+        self.visibility_time - now
     }
 
     pub(super) fn request_interim_listing(&mut self, now: Time) {

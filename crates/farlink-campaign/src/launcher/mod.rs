@@ -16,7 +16,7 @@ use farlink_proto::{CampaignRequest, CampaignView, Notice, RankSet, SignalReques
 use self::agreement::{Agreement, Preparation};
 use self::attempt::AttemptState;
 pub use self::attempt::FINAL_KILL_DELAY;
-use self::listings::{LAST_LISTINGS_TIMEOUT, LastListings};
+use self::listings::{LAST_LISTINGS_TIMEOUT, LastListings, compute_visibility_delay};
 use crate::outcome::find_silent_ranks;
 use crate::peers::{Peer, Peers, SILENCE_THRESHOLD};
 use crate::status::Status;
@@ -86,6 +86,8 @@ pub enum Action {
     /// Test whether any of these attempts may still have a process at the site, then list the checkpoints, and call
     /// [`Launcher::handle_interim_listing`]. The command may be running. Any later action on checkpoints cancels this one.
     ListInterimCheckpoints(Vec<Attempt>),
+    /// Test again, as after `StartAttempt`, whether every rank's lock is visible, and if so call [`Launcher::handle_visible_locks`].
+    ProbeLocks(Attempt),
     /// Save the history durably.
     SaveHistory(History),
     /// End the command.
@@ -148,8 +150,8 @@ pub struct Launcher {
     silent_ranks: RankSet,
     /// The greatest common checkpoint before a failed attempt, the number of consecutive failures without a newer one, and the cause.
     repeated_failures: Option<(u64, u32, Outcome)>,
-    /// The first new checkpoint is a possible leftover if it is listed before this time.
-    leftover_end_time: Time,
+    /// A listing or a discard that begins at this time sees every file of the last attempt.
+    visibility_time: Time,
     /// Present until the listings at the end of the launch are complete.
     last_listings: Option<LastListings>,
     /// The last notice, its status and when it was made.
@@ -169,6 +171,7 @@ impl Launcher {
     pub fn new(now: Time, settings: Settings, history: History) -> Self {
         let Settings { deadline_margin, deadline_signal, .. } = settings;
         Self {
+            visibility_time: now + compute_visibility_delay(&settings, &history),
             history,
             phase: Phase::Agreeing(Agreement::default()),
             status: Status { deadline_margin, deadline_signal, ..Status::default() },
@@ -178,7 +181,6 @@ impl Launcher {
             ended_attempt: None,
             silent_ranks: RankSet::default(),
             repeated_failures: None,
-            leftover_end_time: now,
             last_listings: None,
             publication: None,
             stored_sequence: 0,
@@ -207,6 +209,7 @@ impl Launcher {
         let run_log = view.run.as_ref().filter(|(label, _)| *label == attempt_label).map(|(_, run_log)| run_log);
         let site_ranks = self.settings.job.sites[self.settings.site].ranks.clone().into();
         state.silence.record_view(now, view, run_log, &site_ranks);
+        state.survivors.record_answer(now, state.start_time);
         // After the end of the run, ranks are silent because they have exited.
         if run_log.is_some() && self.status.is_running && state.lacks_run_outcome() {
             state.survivors.record_view(now, view);

@@ -1,5 +1,6 @@
 //! When a launch asks for a successor, and when it releases its allocation.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use farlink_campaign::OutcomeKind::*;
@@ -128,4 +129,62 @@ fn known_issue_lost_launcher_whose_successor_is_queued_beyond_the_restart_timeou
     world.run_until(|world| !world.processes.iter().any(|process| process.is_active()));
     let outcome = world.processes[1].outcome.as_ref().unwrap();
     assert!(outcome.message.contains("--restart-timeout") && !outcome.requests_successor(), "{outcome:?}");
+}
+
+/// The ranks should get their signal before the end that the relays announce.
+#[test]
+fn known_issue_end_of_the_last_relay_of_a_site_asks_for_no_checkpoint() {
+    let mut world = World::start_campaign(7, |_| {});
+    let end_time = world.now + Duration::from_secs(10);
+    world.relay_end_time = Some(end_time);
+    world.run_until(|world| world.now >= end_time);
+    world.network.restart_times.fill(Time(u64::MAX));
+    world.network.cut_ends.fill(Time(u64::MAX));
+    world.expect_outcome(LinkFailed, "no relay of this site answers");
+    assert!(world.runs[0].run_log.signals.is_empty());
+}
+
+/// The first site should finish too. It observes the same as if another site's command had failed behind the cut.
+#[test]
+fn known_issue_site_misses_the_end_of_a_finished_campaign() {
+    let mut world = World::start_campaign(LAST_STEP, |_| {});
+    let end_time = world.now + Duration::from_secs(5);
+    world.processes[1].command.as_mut().unwrap().exit = Some((end_time, CommandExit::Success));
+    world.run_until(|world| world.now >= end_time);
+    world.network.cut_ends[0] = Time(u64::MAX);
+    world.run_until(|world| !world.processes.iter().any(|process| process.is_active()));
+    let kinds = Vec::from_iter(world.processes.iter().map(|process| process.outcome.as_ref().unwrap().kind));
+    assert_eq!(kinds, [LinkFailed, Finished, Finished]);
+}
+
+/// A model that fails just after its join, as during an outage of the file system.
+#[test]
+fn attempts_that_fail_soon_after_their_join_back_off() {
+    let mut world = World::start_campaign(7, World::use_several_files);
+    let outage_end_time = world.now + Duration::from_secs(20);
+    world.run_until(|world| {
+        if world.runs.last().is_some_and(|run| !run.has_ended) {
+            (0..SITE_COUNT).for_each(|process| world.kill_ranks(process));
+        }
+        world.now >= outage_end_time
+    });
+    world.expect_outcome(Finished, "");
+}
+
+/// The ranks handle the error of a long cut, and need a minute for their checkpoint.
+#[test]
+fn checkpoint_after_a_failed_link_may_last_until_a_restart_is_possible() {
+    for (cut_seconds, timeout_seconds, expected_seconds) in [(50, 3600, 50.0..55.0), (50, 20, 25.0..30.0)] {
+        let mut world = World::start_campaign(7, |world| {
+            for site in &mut world.sites {
+                site.ignores_termination = true;
+                Arc::make_mut(&mut site.settings.job).checkpoint_timeout = Duration::from_secs(timeout_seconds);
+            }
+        });
+        let cut_time = world.now;
+        world.network.cut_ends[0] = cut_time + Duration::from_secs(cut_seconds);
+        world.run_until(|world| world.processes.iter().any(|process| process.command.is_none()));
+        assert!(expected_seconds.contains(&(world.now - cut_time).as_secs_f64()), "{:?}", world.now - cut_time);
+        world.expect_outcome(Finished, "attempt 2");
+    }
 }

@@ -230,6 +230,12 @@ fn record_of_release_be13269d_continues_and_protects_its_supplied_checkpoint() {
 }
 
 impl World {
+    /// Returns the checkpoint of the attempt with `number`, once its ranks have joined.
+    pub fn run_until_start(&mut self, number: u64) -> u64 {
+        self.run_until(|world| world.runs.last().is_some_and(|run| run.attempt.number == number));
+        self.runs.last().unwrap().attempt.checkpoint
+    }
+
     /// Returns the checkpoint of the first site's attempt with `index`, and whether it has one writer at all sites.
     pub fn inspect_start(&mut self, index: usize) -> (u64, bool) {
         self.run_until(|world| world.processes.iter().any(|process| process.attempts.len() > index));
@@ -317,7 +323,7 @@ fn known_issue_skipped_range_grows_until_the_campaign_stops() {
 #[test]
 fn known_issue_partial_files_of_two_overlapping_checkpoints_are_combined() {
     let mut world = leave_partial_files(20);
-    world.sites[0].partial_files.as_mut().unwrap().insert(15, world.runs[0].attempt.id);
+    world.sites[0].partial_files.as_mut().unwrap().insert(15, world.now);
     world.kill_during_checkpoint(1, 0, 15);
     assert_eq!(world.inspect_start(2), (15, false));
 }

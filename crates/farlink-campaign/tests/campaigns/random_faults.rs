@@ -215,10 +215,3 @@ fn irregular_campaign_with_late_writers_finishes_from_matching_checkpoints() {
         assert!(!outcomes.contains(&OutcomeKind::NoCheckpoint), "{outcomes:?}");
     }
 }
-
-#[test]
-fn known_issue_irregular_campaign_with_late_writers_stops_without_a_cause() {
-    let faults = [&RECOVERABLE_FAULTS[..], &[Fault::PauseRank; 3]].concat();
-    let outcomes = run_configured_campaign(839, &faults, start_irregular_campaign);
-    assert!(outcomes.contains(&OutcomeKind::NoCheckpoint), "{outcomes:?}");
-}

@@ -100,3 +100,11 @@ fn new_launch_replaces_one_that_was_lost_with_its_ranks() {
     world.run_until(|world| world.processes[1].attempts.len() == 2);
     assert!(world.now - start_time < Duration::from_secs(15), "{:?}", world.now - start_time);
 }
+
+/// A dead node looks like a paused one, which a run must survive for `failure_timeout`.
+#[test]
+fn known_issue_dead_node_costs_failure_timeout_by_default() {
+    let (mut world, start_time) = start_silence(farlink_config::Job::new("default", "unused").rank_timeout);
+    world.run_until(|world| world.now >= start_time + FAILURE_TIMEOUT);
+    assert!(world.processes.iter().all(|process| process.attempts.len() == 1 && process.command.is_some()));
+}

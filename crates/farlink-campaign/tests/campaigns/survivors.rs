@@ -144,9 +144,8 @@ fn late_writer_from_before_a_rollback_costs_only_its_own_checkpoint() {
     assert!(world.sites.iter().all(|site| site.record.list_skipped_ranges().is_empty()));
 }
 
-/// The second attempt after the rollback should start from 35. The record has dropped the late writer at the start from 50.
 #[test]
-fn known_issue_late_writer_that_a_restart_has_passed_is_read_after_a_rollback() {
+fn late_writer_that_a_restart_has_passed_is_not_read_after_a_rollback() {
     let mut world = World::start_campaign(39, |world| {
         world.use_several_files();
         world.sites[0].settings.max_attempts = 3;
@@ -157,8 +156,59 @@ fn known_issue_late_writer_that_a_restart_has_passed_is_read_after_a_rollback() 
         world.kill_ranks(0);
     }
     world.expect_outcome(SiteFailed { site: 0 }, "--max-attempts (3)");
+    assert!(world.sites[0].record.list_skipped_ranges().is_empty());
     roll_back_campaign(&mut world);
-    assert_eq!(restart_after_late_write(&mut world), (40, false));
+    assert_eq!(restart_after_late_write(&mut world), (35, true));
+}
+
+/// Every failure may leave files or ranks. The late writer's checkpoint 40 must not count as progress of the attempts before it.
+#[test]
+fn late_write_after_a_rollback_leaves_the_checkpoints_before_it_usable() {
+    for can_discard in [false, true] {
+        let mut world = roll_back_beside_late_writer(true, None);
+        for site in &mut world.sites {
+            (site.settings.can_discard, site.has_visible_locks, site.partial_files) = (can_discard, !can_discard, None);
+        }
+        world.processes.clear();
+        world.submit_all_sites();
+        world.run_until(|world| world.runs.first().is_some_and(|run| run.step == 19));
+        world.sites[0].paused_ranks[0].resume_time = world.now;
+        world.kill_ranks(1);
+        for (run, step) in [(1, 29), (2, 49)] {
+            world.run_until(|world| world.runs.get(run).is_some_and(|run| run.step == step));
+            world.kill_ranks(1);
+        }
+        world.expect_outcome(Finished, "attempt 5");
+        assert_eq!(world.list_start_checkpoints(), [10, 15, 25, 35]);
+    }
+}
+
+/// The file system evicts a silent node, which then returns. Its rank outlives a later failure without a lock.
+#[test]
+fn late_writer_that_has_lost_its_lock_in_an_earlier_silence_is_not_read() {
+    let mut world = World::start_campaign(17, World::use_several_files);
+    world.pause_progress(90);
+    (world.sites[0].rank_silence_time, world.sites[0].has_visible_locks) = (None, false);
+    world.run_until(|world| world.runs[0].step == 19);
+    world.pause_rank(0, Time(u64::MAX), true);
+    world.expect_restart_before_late_write();
+}
+
+/// The first site's launcher is paused from before the join until its relays have restarted, and so never sees the run.
+#[test]
+fn late_writer_of_a_run_that_the_relays_have_forgotten_is_not_read() {
+    let mut world = World::new(1, crate::SITE_COUNT);
+    world.use_several_files();
+    world.sites[0].has_visible_locks = false;
+    world.submit_all_sites();
+    world.run_until(|world| world.processes[0].command.is_some());
+    world.processes[0].resume_time = Time(u64::MAX);
+    world.run_until(|world| world.runs.first().is_some_and(|run| run.step == 19));
+    world.pause_rank(0, Time(u64::MAX), true);
+    world.run_until(|world| world.processes[1..].iter().all(|process| process.command.is_none()));
+    (world.forgotten_run_count, world.processes[0].resume_time) = (1, world.now);
+    world.processes[0].views.clear();
+    world.expect_restart_before_late_write();
 }
 
 /// The second attempt after the rollback should start from 35. No record or listing shows that the first attempt passed 15.
@@ -199,4 +249,17 @@ fn known_issue_late_writer_that_is_evicted_while_its_launcher_is_dead_is_read() 
     world.sites[0].paused_ranks[0].resume_time = world.now;
     world.kill_ranks(1);
     assert_eq!(world.inspect_start(2), (20, false));
+}
+
+/// The rank ends between the last two listings of its launch, and the second does not show its checkpoint yet.
+#[test]
+fn checkpoint_of_a_late_writer_at_the_end_of_a_launch_does_not_count_as_supplied() {
+    let mut world = World::start_campaign(19, |world| {
+        world.use_several_files();
+        (world.sites[0].settings.max_attempts, world.sites[0].listing_delay) = (1, Duration::from_secs(1));
+    });
+    world.pause_rank(0, world.now + Duration::from_millis(1800), true);
+    world.expect_outcome(SiteFailed { site: 0 }, "--max-attempts (1)");
+    world.submit_all_sites();
+    world.expect_outcome(Finished, "attempt 2");
 }

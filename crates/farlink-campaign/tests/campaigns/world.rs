@@ -29,8 +29,8 @@ pub struct Site {
     pub checkpoint_interval: u64,
     /// Whether the discard command misses a checkpoint that the listing does not show yet.
     pub has_late_discard: bool,
-    /// Present if each checkpoint has several files: the steps of which the disk has any, each with the id of its attempt.
-    pub partial_files: Option<BTreeMap<u64, u64>>,
+    /// Present if each checkpoint has several files: the steps of which the disk has any, each with the time of the first.
+    pub partial_files: Option<BTreeMap<u64, Time>>,
     /// Whether the site's script exits with 0 after any failure before the finalize.
     pub hides_status: bool,
     /// Since when the relays hear no rank of the site. No run progresses meanwhile.
@@ -80,7 +80,7 @@ pub struct Process {
     /// Whether the launcher has begun to prepare an attempt.
     pub has_agreed: bool,
     listing_time: Option<Time>,
-    views: Vec<CampaignView>,
+    pub views: Vec<CampaignView>,
 }
 
 impl Process {
@@ -106,6 +106,10 @@ pub struct World {
     pub forbids_loss: bool,
     /// Whether a relay that has restarted during a site's silence reports nothing about its ranks.
     pub forgets_silent_ranks: bool,
+    /// The relays know nothing of this many of the first runs.
+    pub forgotten_run_count: usize,
+    /// The end of their batch jobs that the relays announce.
+    pub relay_end_time: Option<Time>,
     attempts_by_id: BTreeMap<u64, Attempt>,
 }
 
@@ -161,6 +165,8 @@ impl World {
             max_script_seconds: 0.2,
             forbids_loss: false,
             forgets_silent_ranks: false,
+            forgotten_run_count: 0,
+            relay_end_time: None,
             attempts_by_id: BTreeMap::new(),
         }
     }
@@ -256,7 +262,8 @@ impl World {
         let has_labels = self.sites.iter().any(|site| site.passes_label);
         let find_label = |run: &Run| has_labels.then(|| run.attempt.create_label(None));
         let run_labels = self.runs.iter().map(|run| (self.now - run.start_time, find_label(run))).collect();
-        let run = self.runs.iter_mut().find(|run| has_labels && find_label(run) == request.label).map(|run| {
+        let mut known_runs = self.runs.iter_mut().skip(self.forgotten_run_count);
+        let run = known_runs.find(|run| has_labels && find_label(run) == request.label).map(|run| {
             let new_signals = request.signals.iter().filter(|signal| !run.run_log.signals.contains(signal));
             run.run_log.signals.extend(Vec::from_iter(new_signals));
             (run.attempt.create_label(None), run.run_log.clone())
@@ -282,7 +289,7 @@ impl World {
             unnamed_run_ages: Vec::new(),
             submission_labels: Vec::new(),
             early_exit: None,
-            relay_time_left: None,
+            relay_time_left: self.relay_end_time.map(|time| time - self.now),
         }
     }
 
@@ -370,7 +377,7 @@ impl World {
             if is_new_step && (has_ended || step % self.sites[site].checkpoint_interval == 0) {
                 let Site { disk, partial_files, .. } = &mut self.sites[site];
                 // The files of two attempts look like one complete checkpoint.
-                if partial_files.as_mut().and_then(|files| files.insert(step, command.attempt.id)).is_some() {
+                if partial_files.as_mut().and_then(|files| files.insert(step, now)).is_some() {
                     disk.insert(step, Content::Mixed);
                 }
                 command.begin_checkpoint(disk, step, end_time);
@@ -443,7 +450,8 @@ impl World {
                 return launcher.handle_interim_listing(self.now, site.list_checkpoints(self.now), is_locked);
             }
             Action::SaveHistory(history) => return self.sites[*site].record = history,
-            Action::ReportWarning(_) => return,
+            Action::ProbeLocks(_) if self.sites[*site].has_visible_locks => return launcher.handle_visible_locks(),
+            Action::ProbeLocks(_) | Action::ReportWarning(_) => return,
             _ => {}
         }
         let (end_time, site_count) = (self.draw_time(self.max_script_seconds), self.sites.len());
@@ -465,7 +473,10 @@ impl World {
                 site.disk.retain(|step, _| {
                     *step <= attempt.checkpoint || (site.has_late_discard && !listing.contains(step))
                 });
-                site.partial_files.iter_mut().for_each(|files| files.retain(|step, _| *step <= attempt.checkpoint));
+                let is_hidden = |time: Time| site.has_late_discard && self.now - time < site.listing_delay;
+                if let Some(files) = &mut site.partial_files {
+                    files.retain(|step, time| *step <= attempt.checkpoint || is_hidden(*time));
+                }
                 process.listing_time = Some(end_time);
             }
             Action::StartAttempt(attempt, history, _) => {
@@ -486,6 +497,7 @@ impl World {
             }
             Action::ReportRestart(_)
             | Action::ListInterimCheckpoints(_)
+            | Action::ProbeLocks(_)
             | Action::SaveHistory(_)
             | Action::ReportWarning(_) => {}
             Action::Exit(outcome) => {

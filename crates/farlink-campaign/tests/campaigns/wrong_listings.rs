@@ -288,3 +288,69 @@ fn known_issue_first_lead_of_three_checkpoints_after_a_change_of_the_interval_st
     world.kill_ranks(1);
     world.expect_outcome(NoCheckpoint, "lack all 3 checkpoints of another site");
 }
+
+/// Returns a campaign at `step`, with a checkpoint every 10 s, whose listings and discard commands see a new file 4 s late.
+fn start_campaign_with_late_files(step: u64) -> World {
+    World::start_campaign(step, |world| {
+        world.use_several_files();
+        for site in &mut world.sites {
+            (site.checkpoint_interval, site.listing_delay, site.has_late_discard) = (20, Duration::from_secs(4), true);
+        }
+    })
+}
+
+#[test]
+fn last_checkpoint_of_a_successful_launch_is_used_although_every_site_lists_it_late() {
+    let mut world = start_campaign_with_late_files(crate::model::LAST_STEP);
+    world.expect_outcome(Finished, "attempt 1");
+    world.submit_all_sites();
+    assert_eq!(world.run_until_start(2), crate::model::LAST_STEP);
+}
+
+#[test]
+fn partial_files_that_the_discard_command_sees_late_are_not_combined() {
+    let mut world = start_campaign_with_late_files(40);
+    world.processes.iter_mut().for_each(|process| process.command.as_mut().unwrap().pending_checkpoint = None);
+    (0..SITE_COUNT).for_each(|process| world.kill_ranks(process));
+    // A rank of the first site is slow with its file, and then dies.
+    world.run_until(|world| world.runs.get(1).is_some_and(|run| run.step == 40));
+    world.processes[0].command.as_mut().unwrap().pending_checkpoint = None;
+    world.run_until(|world| world.runs[1].step == 55);
+    world.kill_ranks(0);
+    assert_eq!(world.inspect_start(2), (20, true));
+}
+
+/// After 20 minutes, each listing beside the model shows several new checkpoints.
+#[test]
+fn leftover_of_a_long_attempt_that_is_listed_late_is_not_attributed_to_the_next() {
+    let mut world = start_campaign_with_late_files(21);
+    for index in 1..=120 {
+        let end_time = world.now + Duration::from_secs(10);
+        world.runs[0].step_time = end_time;
+        world.run_until(|world| world.now >= end_time);
+        let content = Content::WrittenBy(world.runs[0].attempt.id);
+        // The last one is complete only at the first site.
+        let site_count = if index == 120 { 1 } else { SITE_COUNT };
+        world.sites[..site_count].iter_mut().for_each(|site| site.disk.extend([(100 + index, content)]));
+    }
+    (0..SITE_COUNT).for_each(|process| world.kill_ranks(process));
+    assert_eq!(world.run_until_start(2), 219);
+    assert!(!world.sites[0].disk.contains_key(&220));
+}
+
+/// Attempt 3 should start from 1. The launchers take the time until that checkpoint for the interval, and the rest for a stall.
+#[test]
+fn known_issue_early_first_checkpoint_of_a_campaign_shortens_the_wait_for_late_files() {
+    let mut world = start_campaign_with_late_files(1);
+    let content = Content::WrittenBy(world.runs[0].attempt.id);
+    for site in &mut world.sites {
+        (site.partial_files, site.listing_delay) = (None, Duration::from_secs(3));
+        site.disk.insert(1, content);
+    }
+    world.run_until(|world| world.runs[0].step == 20);
+    world.processes.iter_mut().for_each(|process| process.command.as_mut().unwrap().pending_checkpoint = None);
+    world.sites[0].disk.insert(20, content);
+    (0..SITE_COUNT).for_each(|process| world.kill_ranks(process));
+    world.kill_during_checkpoint(1, 0, 20);
+    assert_eq!(world.inspect_start(2), (20, false));
+}

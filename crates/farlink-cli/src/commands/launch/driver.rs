@@ -1,6 +1,7 @@
 //! Carries out the actions of a `Launcher`, and passes it the results.
 
 use std::ffi::OsStr;
+use std::path::PathBuf;
 use std::process::{Command, ExitStatus};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
@@ -21,12 +22,12 @@ use super::lock_probe::LockProbe;
 use super::nodes::NodeMonitor;
 use super::periodic_query::PeriodicQuery;
 use super::process_group::ProcessGroup;
-use super::record::CampaignRecord;
+use super::record::{CampaignRecord, get_rank_lock_path};
 use super::relays::RelayClients;
 use super::session::is_signal_ignored;
 use super::summary::AttemptSummary;
 use crate::commands::allocation::{compute_time_left, query_job_end};
-use crate::commands::attempt_lock::is_attempt_locked;
+use crate::commands::attempt_lock::{LOCK_FILE_VARIABLES, is_attempt_locked};
 use crate::commands::operator::escape_controls;
 
 /// The longest delay until the exit of a child or a signal is noticed.
@@ -60,6 +61,8 @@ pub struct Driver<'a> {
     pub attempts: Vec<AttemptSummary>,
     checkpoint_command: Option<(CheckpointStep, CheckpointCommand)>,
     attempt_command: Option<ProcessGroup>,
+    /// The files on which the ranks hold their locks.
+    lock_paths: [PathBuf; 2],
     /// The attempt of that command, until the launcher has its exit.
     lock_probe: Option<(Attempt, LockProbe)>,
     /// That exit, with the end of the wait for the locks.
@@ -98,6 +101,7 @@ impl<'a> Driver<'a> {
             arguments,
             job: settings.job.clone(),
             site: settings.site,
+            lock_paths: [settings.job.secret_file.clone(), get_rank_lock_path(record.get_path())],
             record,
             record_error: history.as_ref().err().map(|error| format!("{error:#}")),
             relays: RelayClients::start_threads(&settings.job, secret, settings.site)?,
@@ -117,6 +121,7 @@ impl<'a> Driver<'a> {
     }
 
     pub fn run_campaign(&mut self) -> anyhow::Result<Outcome> {
+        self.log_visibility_wait();
         loop {
             while let Some(action) = self.launcher.poll_action(read_clock()) {
                 match action {
@@ -135,6 +140,10 @@ impl<'a> Driver<'a> {
                         let is_locked = attempts.into_iter().any(|attempt| self.may_be_running(attempt));
                         self.start_checkpoint_step(CheckpointStep::InterimList(is_locked), None)
                     }
+                    Action::ProbeLocks(attempt) => match self.start_lock_probe(attempt) {
+                        Ok(probe) => self.lock_probe = Some((attempt, probe)),
+                        Err(error) => tracing::warn!("cannot test the locks of attempt {}: {error}", attempt.number),
+                    },
                     Action::ReportWarning(message) => tracing::warn!("{message}"),
                     Action::SaveHistory(_) if self.record_error.is_some() => {}
                     Action::SaveHistory(history) => {
@@ -150,6 +159,7 @@ impl<'a> Driver<'a> {
                         tracing::warn!("attempt {} has failed: {}", summary.attempt, escape_controls(&failure.message));
                         summary.failure = Some(failure.message);
                         self.nodes.request_query();
+                        self.log_visibility_wait();
                     }
                     Action::Exit(outcome) => return Ok(outcome),
                 }
@@ -180,6 +190,16 @@ impl<'a> Driver<'a> {
         }
     }
 
+    fn log_visibility_wait(&self) {
+        let wait = self.launcher.compute_visibility_wait(read_clock());
+        if wait >= WAIT_LOG_DELAY {
+            tracing::info!(
+                "waiting {} s, in which a file cache may hide checkpoints of the last attempt",
+                wait.as_secs()
+            );
+        }
+    }
+
     fn exchange_notices(&mut self) -> anyhow::Result<()> {
         self.relays.set_request(self.launcher.create_request(read_clock()), self.launcher.is_steady());
         let (views, now) = (self.relays.receive_views(TICK_INTERVAL), read_clock());
@@ -200,15 +220,19 @@ impl<'a> Driver<'a> {
         if self.attempts.is_empty() { self.relays.check_configuration() } else { Ok(()) }
     }
 
+    fn start_lock_probe(&self, attempt: Attempt) -> std::io::Result<LockProbe> {
+        LockProbe::start_thread(self.lock_paths.clone(), self.job.sites[self.site].ranks.clone(), attempt)
+    }
+
     /// Reports whether the ranks' locks are visible, and then the command's exit.
     fn poll_locks(&mut self) {
         let Some((attempt, probe)) = &mut self.lock_probe else { return };
         match probe.poll_result(self.launcher.has_joined()) {
             Some(Ok(())) => self.launcher.handle_visible_locks(),
             Some(Err(rank)) if self.arguments.list_checkpoints.is_some() => tracing::warn!(
-                "this node sees no lock of rank {rank} on {:?}, so ranks count as alive after a failure. Put secret_file on \
+                "this node sees no lock of rank {rank} on {:?}, so ranks count as alive after a failure. Put --record on \
                  a file system with locks between nodes",
-                self.job.secret_file
+                self.lock_paths
             ),
             _ => {}
         }
@@ -226,16 +250,10 @@ impl<'a> Driver<'a> {
     }
 
     fn may_be_running(&self, attempt: Attempt) -> bool {
-        is_attempt_locked(&self.job.secret_file, self.job.sites[self.site].ranks.clone(), attempt).unwrap_or_else(
-            |error| {
-                tracing::warn!(
-                    "cannot test the locks of attempt {} on {:?}: {error}",
-                    attempt.number,
-                    self.job.secret_file
-                );
-                true
-            },
-        )
+        is_attempt_locked(&self.lock_paths, self.job.sites[self.site].ranks.clone(), attempt).unwrap_or_else(|error| {
+            tracing::warn!("cannot test the locks of attempt {} on {:?}: {error}", attempt.number, self.lock_paths);
+            true
+        })
     }
 
     fn create_command(&self, program: impl AsRef<OsStr>, attempt: Option<Attempt>) -> Command {
@@ -246,6 +264,7 @@ impl<'a> Driver<'a> {
             command.envs(attempt.list_variables());
             let label = attempt.create_label(self.job.run_name.as_ref());
             command.envs([LABEL_VARIABLE, FORWARDED_LABEL_VARIABLE].map(|name| (name, label.as_str())));
+            command.envs(LOCK_FILE_VARIABLES.map(|name| (name, get_rank_lock_path(self.record.get_path()))));
         }
         command
     }
@@ -313,7 +332,7 @@ impl<'a> Driver<'a> {
             tracing::warn!(
                 "a rank of an earlier attempt may still write a checkpoint{other_cause}, so no restart will use one after \
                  {start_checkpoint} and before the second common one after {newest_checkpoint}. Each failure within that range can \
-                 extend it. With --discard-checkpoints and a secret_file with locks between nodes, only a lost node has this effect"
+                 extend it. With --discard-checkpoints and locks between nodes, only a lost node has this effect"
             );
         }
         self.attempts.push(AttemptSummary::new(&self.job, attempt));
@@ -325,7 +344,7 @@ impl<'a> Driver<'a> {
         let mut command = self.create_command(program, Some(attempt));
         command.args(program_arguments).env("FARLINK_SILENT_RANKS", indices.join(" "));
         let result = self.record.save_history(history).and_then(|()| {
-            let probe = LockProbe::start_thread(self.job.secret_file.clone(), site_ranks.clone(), attempt)?;
+            let probe = self.start_lock_probe(attempt)?;
             let group = ProcessGroup::spawn_command(&mut command).with_context(|| format!("cannot run {program:?}"))?;
             Ok((probe, group))
         });

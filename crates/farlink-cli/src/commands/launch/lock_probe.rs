@@ -1,5 +1,5 @@
-//! Tests that this node sees the lock of each rank of an attempt. It does not if the nodes have copies of the secret file,
-//! or if their locks are local.
+//! Tests that this node sees the lock of each rank of an attempt. It does not if the nodes share neither the secret file
+//! nor the directory of the record, or if their locks are local.
 
 use std::io;
 use std::ops::Range;
@@ -22,10 +22,10 @@ pub struct LockProbe {
 }
 
 impl LockProbe {
-    pub fn start_thread(secret_file: PathBuf, mut ranks: Range<u32>, attempt: Attempt) -> io::Result<Self> {
+    pub fn start_thread(paths: [PathBuf; 2], mut ranks: Range<u32>, attempt: Attempt) -> io::Result<Self> {
         let ((retry_sender, retries), (result_sender, results)) = (mpsc::channel(), mpsc::channel());
         let wait_for_lock = move |rank: u32| {
-            let has_lock = || is_attempt_locked(&secret_file, rank..rank + 1, attempt).unwrap_or(false);
+            let has_lock = || is_attempt_locked(&paths, rank..rank + 1, attempt).unwrap_or(false);
             while !has_lock() {
                 if retries.recv_timeout(RETRY_INTERVAL) == Err(RecvTimeoutError::Disconnected) {
                     return has_lock();

@@ -30,6 +30,11 @@ fn compute_checksum(site_name: &str, part: &impl Serialize) -> u32 {
     farlink_codec::compute_crc(&serde_json::to_vec(&(site_name, part)).expect("a history is valid JSON"))
 }
 
+/// Returns the path of the file that the ranks lock beside the record at `record_path`.
+pub fn get_rank_lock_path(record_path: &Path) -> PathBuf {
+    record_path.with_added_extension("ranks")
+}
+
 pub struct CampaignRecord {
     path: PathBuf,
     site_name: String,
@@ -44,6 +49,8 @@ impl CampaignRecord {
         let describe_error =
             |error| ConfigError::new(format!("{error}; choose another file with --record")).with_path(&lock_path);
         let lock_file = File::options().create(true).append(true).open(&lock_path).map_err(describe_error)?;
+        // NFS maps `flock` to a lock of every byte, so the ranks need another file.
+        File::options().create(true).append(true).open(get_rank_lock_path(&path)).map_err(describe_error)?;
         fcntl_setfd(&lock_file, FdFlags::empty())?;
         let deadline = Instant::now() + LOCK_TIMEOUT;
         loop {
