@@ -8,7 +8,9 @@
 #SBATCH --nodes=122
 #SBATCH --ntasks-per-node=4
 #SBATCH --no-kill
-#SBATCH --no-requeue
+# Slurm ends the whole job if the node of this script reboots, and then runs it again.
+#SBATCH --requeue
+#SBATCH --open-mode=append
 
 set -u
 # The nodes that the model uses, and the site's `ranks` in the job file.
@@ -23,16 +25,22 @@ for name in $(env | sed -n 's/^\(S\(QUEUE\|INFO\)_[A-Z_]*\)=.*/\1/p'); do unset 
 # After scancel, this script must outlast `farlink launch`, which tells the other sites. No warning signal may end it either.
 trap : TERM USR1 USR2
 state_directory=nodes-$SLURM_JOB_ID
-mkdir -p "$state_directory"
-# Slurm deletes its copy of this script together with the job, and has it only on this node.
-cp "$0" "$state_directory/successor.sbatch"
-./watch_batch_host.sh "$site" "$@" &
-watcher_pid=$!
+# watch_batch_host.sh sets this variable, and runs the rest of this script on another node.
+if [ -z "${FARLINK_LOST_HOST:-}" ]; then
+  # If the script has reached its end before a requeue, as after a preemption, the other sites have stopped.
+  [ "${SLURM_RESTART_COUNT:-0}" = 0 ] || [ -d "$state_directory" ] || exit 0
+  [ ! -d "$state_directory/submitted" ] || exit 0
+  rm -rf "$state_directory"
+  mkdir "$state_directory"
+  # Slurm deletes its copy of this script together with the job, and has it only on this node.
+  cp "$0" "$state_directory/successor.sbatch"
+  ./watch_batch_host.sh "$site" "$@" &
+fi
 farlink launch --config job.toml --site "$site" --json --min-nodes "$node_count" --deadline-margin "$deadline_margin" \
   --list-checkpoints ./list_checkpoints.sh --discard-checkpoints ./discard_checkpoints.sh \
   -- ./start_ranks.sh "$node_count" "$rank_count" "$@"
 status=$?
-kill "$watcher_pid" 2> /dev/null
+[ -n "${FARLINK_LOST_HOST:-}" ] || kill $! 2> /dev/null
 # After a deadline, or with too few nodes, every site continues in a new allocation.
 case $status in
   75 | 76)
@@ -40,5 +48,5 @@ case $status in
     status=$?
     ;;
 esac
-rm -rf "$state_directory"
+[ -n "${FARLINK_LOST_HOST:-}" ] || rm -rf "$state_directory"
 exit $status

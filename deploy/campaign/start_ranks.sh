@@ -4,6 +4,8 @@
 set -eu
 node_count=$1 rank_count=$2
 shift 2
+# A job without its batch host only tells the other sites to submit their successors.
+[ -z "${FARLINK_LOST_HOST:-}" ] || exit 75
 state_directory=nodes-$SLURM_JOB_ID
 mkdir -p "$state_directory"
 used=$state_directory/used silent=$state_directory/silent allocated=$state_directory/allocated

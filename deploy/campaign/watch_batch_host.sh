@@ -1,6 +1,6 @@
 #!/bin/sh
 # With --no-kill, a job outlives even the node of its batch script, and would idle until its time limit. So a step on
-# another node then submits the successor, and cancels the job. The arguments are those of campaign.sbatch.
+# another node then has every site submit its successor, and cancels the job. The arguments are those of campaign.sbatch.
 set -u
 list_nodes() {
   node_list=$(squeue --noheader --jobs "$SLURM_JOB_ID" --format %N) && [ -n "$node_list" ] && scontrol show hostnames "$node_list"
@@ -25,6 +25,10 @@ until nodes=$(list_nodes) && ! echo "$nodes" | grep -qxF "$batch_host"; do sleep
 echo "job $SLURM_JOB_ID has lost its batch host $batch_host"
 # The variables of this step would override the options of the successor's steps.
 # shellcheck disable=SC2046
-env $(env | sed -n 's/^\(SLURM_[A-Z_]*\)=.*/\1/p' | grep -vx 'SLURM_\(CONF\|JOB_ID\|JOB_PARTITION\|JOB_ACCOUNT\|JOB_QOS\)' | sed 's/^/-u /') \
-  ./submit_successor.sh "$@"
+unset $(env | sed -n 's/^\(SLURM_[A-Z_]*\)=.*/\1/p' | grep -vx 'SLURM_\(CONF\|JOB_ID\|JOB_PARTITION\|JOB_ACCOUNT\|JOB_QOS\)')
+# A file system may keep the lock of a dead node.
+rm -f ./*."$1".campaign.lock
+# This launch ends with status 76 at every site. If another site does not answer, SIGUSR1 ends it with 75.
+FARLINK_LOST_HOST=$batch_host timeout --preserve-status --signal USR1 10m sh "nodes-$SLURM_JOB_ID/successor.sbatch" "$@"
+[ $? != 1 ] || ./submit_successor.sh "$@"
 scancel "$SLURM_JOB_ID"

@@ -152,8 +152,8 @@ test_slurm_campaign_silent_node() {
   wait_for_output '"outcome":"too_few_nodes","exit_status":76,.*"attempt":3,' cat ../atmosphere.log
 }
 
-# The node's daemon and the processes that it has started are killed, and Slurm gives it up.
-test_slurm_campaign_lost_batch_host() {
+# Starts a campaign, and kills the daemon of the ocean's batch host and the processes that it has started. Sets `node`.
+crash_batch_host() {
   mpi=mpich process_interface=pmi2 extra_node_count=4
   prepare_campaign 2 1
   sed -i 's/^#SBATCH --nodes=.*/& --exclude=localhost/' ocean.sbatch
@@ -162,7 +162,7 @@ test_slurm_campaign_lost_batch_host() {
   submit_campaign
   wait_for_attempt 1
   wait_for_output watch_batch_host squeue --steps --jobs "${job_ids[ocean]}" --format %j
-  local node pids
+  local pids
   node=$(squeue --noheader --jobs "${job_ids[ocean]}" --format %B)
   mapfile -t pids < <(grep -lsz "^SLURMD_NODENAME=$node\$" /proc/[0-9]*/environ | cut -d / -f 3)
   mapfile -t -O ${#pids[@]} pids < <(ps -o ppid= -p "${pids[*]}" | tr -d ' ' | grep -xFf <(pgrep -x slurmstepd))
@@ -171,8 +171,27 @@ test_slurm_campaign_lost_batch_host() {
   kill -STOP "${pids[@]}" "$(< "../slurmd-$node.pid")" || true
   kill -KILL "${pids[@]}" "$(< "../slurmd-$node.pid")" || true
   touch finish
+}
+
+# Slurm gives the node up, and the file system keeps its lock.
+test_slurm_campaign_lost_batch_host() {
+  crash_batch_host
+  flock ./*.ocean.campaign.lock sh -c 'echo locked > lock.log; exec sleep 1000' &
+  wait_for_output locked cat lock.log
   scontrol update "NodeName=$node" State=DOWN Reason=test
   wait_for_state ocean CANCELLED
+  wait_for_output '"outcome":"too_few_nodes","exit_status":76,' cat ../atmosphere.log
+  expect_native_checksum
+}
+
+# The node returns before Slurm has given it up. A requeued job would wait for 2 minutes.
+test_slurm_campaign_rebooted_batch_host() {
+  crash_batch_host
+  # From a younger job, Slurm only removes the node.
+  wait_for_output '^(0:(3[5-9]|[45])|[1-9])' squeue --noheader --jobs "${job_ids[ocean]}" --format %M
+  slurmd -b -N "$node"
+  wait_for_state ocean PENDING
+  scontrol update "JobId=${job_ids[ocean]}" StartTime=now
   expect_native_checksum
 }
 
