@@ -1,11 +1,13 @@
-# Probes behind the envelope limit are slow
+# Probes and posted receives behind the envelope limit were slow
 
 **Found by** an independent, model-run test of the clients.
 
-**Symptom.** Behind 600,000 unreceived messages, a loop of `MPI_Probe` and `MPI_Recv` for another tag got about 4,400 messages a second, and 86,000 without the probe.
+**Symptom.** Behind 600,000 unreceived messages, a loop of `MPI_Probe` and `MPI_Recv` for another tag got about 4,400 messages a second, and 86,000 without the probe. Many receives of one tag that were posted together were as slow.
 
-**Cause.** A probe only records its pattern. Its demand leaves with the next credit check, every 250 ms, while that of a receive leaves at once.
+**Cause.** Only a new receive sent its demand at once. A probe, and a receive behind one whose demand had been served, waited for the next credit check, every 250 ms.
 
-**Open.** A probe has only shared access to the engine, and sends nothing. No fix was tried: the effect is only a delay.
+**Fix.** A probe demands its message at its first miss after a success or a check. A frame whose message has matched repeats the demand for the next receive of that channel.
 
-**Test.** `known_issue_probes_behind_the_envelope_limit_get_one_window_for_each_check`.
+**Cost.** That receive's message may already be on its way, so a few more windows of envelopes can pass the limit.
+
+**Tests.** `probe_behind_the_envelope_limit_demands_its_message_as_soon_as_a_receive_does` and `posted_receives_behind_the_envelope_limit_get_one_window_for_each_round_trip`.

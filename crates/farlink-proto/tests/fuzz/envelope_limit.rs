@@ -185,9 +185,9 @@ fn known_issue_envelopes_of_a_finalizing_rank_pass_the_limit() {
     assert_eq!(finalizing_count, 2 * ENVELOPE_LIMIT);
 }
 
-/// Each round trip, of 12 ms, should pass the guaranteed credit, so 2 s should suffice.
+/// Each round trip, of 12 ms, passes the guaranteed credit.
 #[test]
-fn known_issue_posted_receives_behind_the_envelope_limit_get_one_window_for_each_check() {
+fn posted_receives_behind_the_envelope_limit_get_one_window_for_each_round_trip() {
     let (mut cluster, message_count) = (create_blocked_cluster(), 32 * GUARANTEED_COUNT as usize);
     for _ in 0..message_count {
         cluster.post_send((1, 0), SendMode::Standard, vec![1]);
@@ -195,15 +195,9 @@ fn known_issue_posted_receives_behind_the_envelope_limit_get_one_window_for_each
             ReceiveRequest { pattern: AWAITED_PATTERN, group: None, gate: None, buffer: Box::new(Vec::new()) };
         cluster.ranks[2].post_receive(cluster.now, receive);
     }
-    let [early_count, late_count] = [2, 20].map(|seconds| {
-        cluster.run_for(Duration::from_secs(seconds));
-        let is_completion = |event: &RankEvent| matches!(event, RankEvent::ReceiveCompleted { result: Ok(_), .. });
-        from_fn(|| cluster.ranks[2].poll_event()).filter(is_completion).count()
-    });
-    assert!(
-        early_count < message_count / 2 && early_count + late_count == message_count,
-        "{early_count}, {late_count}"
-    );
+    cluster.run_for(Duration::from_secs(2));
+    let is_completion = |event: &RankEvent| matches!(event, RankEvent::ReceiveCompleted { result: Ok(_), .. });
+    assert_eq!(from_fn(|| cluster.ranks[2].poll_event()).filter(is_completion).count(), message_count);
 }
 
 /// Rank 2 receives one message at a time, after a successful probe if `uses_probe`. Returns its count after 2 s.
@@ -231,12 +225,10 @@ fn count_sequential_receives(uses_probe: bool) -> u64 {
     received_count
 }
 
-/// Correct: a probe demands its message at once, as a receive does.
 #[test]
-fn known_issue_probes_behind_the_envelope_limit_get_one_window_for_each_check() {
+fn probe_behind_the_envelope_limit_demands_its_message_as_soon_as_a_receive_does() {
     assert_eq!(count_sequential_receives(false), 32 * GUARANTEED_COUNT);
-    let received_count = count_sequential_receives(true);
-    assert!((1..16 * GUARANTEED_COUNT).contains(&received_count), "{received_count}");
+    assert_eq!(count_sequential_receives(true), 32 * GUARANTEED_COUNT);
 }
 
 /// The bookkeeping of the whole envelope limit would add over half of `receive_buffer` to a full one.

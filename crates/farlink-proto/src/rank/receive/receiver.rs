@@ -21,7 +21,7 @@ pub(crate) struct Receiver {
     matching: Matching,
     /// Peers that have used all their credit.
     blocked_peers: BTreeSet<u32>,
-    /// The patterns of the probes that have found nothing since the last check of `blocked_peers`.
+    /// The patterns of the probes that have found nothing, since the last check of `blocked_peers` and their last success.
     probed_patterns: BTreeSet<Pattern>,
     /// The sources that such probes have ever named.
     probed_sources: RankSet,
@@ -224,11 +224,12 @@ impl Receiver {
         pattern: &Pattern,
     ) -> Result<Option<Envelope>, Error> {
         if let Some((_, envelope, _)) = self.find_message(pairs, pattern) {
+            self.probed_patterns.remove(pattern);
             return Ok(Some(envelope));
         }
         self.send_requests(pairs);
-        if self.has_blocked_peers() {
-            self.probed_patterns.insert(*pattern);
+        if self.has_blocked_peers() && self.probed_patterns.insert(*pattern) {
+            self.demand_messages(pairs, *pattern);
         }
         let Some(rank) = pattern.source else { return Ok(None) };
         self.probed_sources.insert(rank);
@@ -378,14 +379,14 @@ impl Receiver {
 
     /// Passes the envelopes of `peer` that may match by now to matching.
     fn match_envelopes(&mut self, pairs: &mut PairTable, peer: u32) {
-        let is_closed = self.is_closed;
+        let (is_closed, mut matched_envelope) = (self.is_closed, None);
         self.update_inbound(pairs, peer, |inbound, resources, matching| {
             while let Some(message) = inbound.take_next_envelope() {
                 let (sequence, envelope, order) = &message;
-                let sequence = *sequence;
+                let (sequence, envelope, is_early) = (*sequence, *envelope, matches!(order, Order::Early(_)));
                 // A finalizing rank may have rejected the cancelled message, and an early cancellation may precede it.
-                if let Some(cancelled_sequence) = find_cancelled_sequence(sequence, envelope)
-                    && !(is_closed || matches!(order, Order::Early(_)))
+                if let Some(cancelled_sequence) = find_cancelled_sequence(sequence, &envelope)
+                    && !(is_closed || is_early)
                 {
                     matching.early.remove_message(peer, sequence);
                     inbound.apply_cancellation(resources, sequence, cancelled_sequence);
@@ -396,12 +397,20 @@ impl Receiver {
                     matching.add_message(message, has_payload, &mut resources.events)
                 {
                     inbound.match_message(resources, sequence, operation, buffer);
+                    matched_envelope = if is_early { matched_envelope } else { Some(envelope) };
                 }
             }
             matching.early.record_arrivals(peer, inbound.get_received_end(), &mut resources.events);
         });
         pairs.request_deferred_messages();
         self.match_held_messages(pairs);
+        // The sender serves a demand once, so the next receive of the channel needs its own.
+        if let Some(envelope) = matched_envelope.filter(|_| self.blocked_peers.contains(&peer))
+            && let Some(pattern) = self.matching.find_receive_pattern(&envelope)
+            && !self.matching.selects_message(&pattern)
+        {
+            self.demand_messages(pairs, Pattern { source: Some(peer), ..pattern });
+        }
         self.send_requests(pairs);
         self.retry_cancellations(pairs);
         if self.is_closed {

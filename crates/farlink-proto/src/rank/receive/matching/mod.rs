@@ -58,6 +58,11 @@ impl Matching {
         self.matcher.get_receive(operation.0)
     }
 
+    /// Returns the pattern of the first posted receive that selects `envelope`.
+    pub fn find_receive_pattern(&mut self, envelope: &Envelope) -> Option<Pattern> {
+        self.matcher.find_receive(envelope).map(|(_, request)| request.pattern)
+    }
+
     pub fn iter_receives(&self) -> impl Iterator<Item = (OperationId, &ReceiveRequest)> {
         self.matcher.iter_receives().map(|(id, _, request)| (OperationId(id), request))
     }
