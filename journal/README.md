@@ -164,7 +164,8 @@ Bugs:
 - [Copies for another site made a site-local send wait during an outage](bug-outage-fills-send-buffer.md)
 - [Each cancellation of a long send kept an envelope at its receiver](bug-cancellation-leaks-an-envelope.md)
 - [A scan kept one operand for each round](bug-scan-keeps-an-operand-for-each-round.md)
-- [Probes behind the envelope limit are slow](bug-slow-probes-at-envelope-limit.md)
+- [Probes and posted receives behind the envelope limit were slow](bug-slow-probes-at-envelope-limit.md)
+- [A probe or a cancellation missed a message that a native one had overtaken](bug-native-message-overtakes.md)
 - [A relay exceeded a small `relay_memory`](bug-small-relay-memory.md)
 - [A receive into a write-protected buffer killed the rank](bug-tracked-receive-buffer.md)
 - [Unmatched payload took twice its charge](bug-unmatched-payload-memory.md)

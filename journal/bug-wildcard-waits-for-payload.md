@@ -24,7 +24,15 @@ A synchronous send completes at the match, as before.
 | Store a payload of any length | It doubles the memory of the receive, beyond `receive_buffer` |
 
 **Cost.** A long message for a wildcard is stored within `receive_buffer` and copied after its last chunk, instead of chunk by chunk. With more posted wildcards than that budget holds, a rank receives at most
-one `receive_buffer` for each round trip, and a sixteenth of that beside a budget full of unreceived messages. With `MPI_ANY_TAG`, a short message no longer completes before a long, earlier one of its sender. No speed was measured.
+one `receive_buffer` for each round trip, and a sixteenth of that beside a budget full of unreceived messages. With `MPI_ANY_TAG`, a short message no longer completes before a long, earlier one of its sender.
+
+MB/s of a blocking wildcard loop on loopback, in three alternating runs on an overloaded machine:
+
+| Message | Before | After |
+| --- | --- | --- |
+| 32 MiB | 539, 864, 693 | 772, 457, 556 |
+| 1 MiB | 1,106, 1,317, 1,148 | 1,226, 1,236, 1,333 |
+| 1 KiB | 232, 236, 186 | 239, 225, 222 |
 
 **What remains.** The receive still waits through the outage if its message has no room in `receive_buffer`, if a non-blocking probe has found it, or if it has overtaken a backlog without its payload:
 `known_issue_wildcard_receive_matches_a_cut_off_message_that_exceeds_receive_buffer` and `known_issue_non_blocking_wildcard_probe_finds_a_message_whose_payload_is_cut_off`.

@@ -355,14 +355,17 @@ impl LocalEndpoint {
         has_progress
     }
 
+    /// Runs one pass over the connections, after any thread that uses them. Returns whether anything changed.
+    pub fn run_pass(&self) -> bool {
+        let mut state = self.core.lock_state();
+        let has_progress = state.run_polling_pass();
+        self.core.release_state(state, has_progress);
+        has_progress
+    }
+
     /// Runs passes until nothing moves.
     pub fn drain_input(&self) {
-        let mut has_progress = true;
-        while has_progress {
-            let mut state = self.core.lock_state();
-            has_progress = state.run_polling_pass();
-            self.core.release_state(state, has_progress);
-        }
+        while self.run_pass() {}
     }
 
     /// Waits until `condition` holds or `deadline` passes, and returns the last value of `condition`.

@@ -31,3 +31,19 @@ fn wildcards_take_local_messages_in_an_outage_that_cuts_off_a_payload() {
     fixture.link_rate = "100 Mbps";
     fixture.expect_success(scenario, &[]);
 }
+
+#[test]
+fn probes_and_cancellations_see_a_message_that_a_native_one_has_overtaken() {
+    for mpi in [Mpi::OpenMpi, Mpi::Mpich] {
+        let outcome = Fixture::new([mpi; 2], "order_across_paths.c", &[]).expect_success("", &[]);
+        assert_eq!(outcome.count_lines("missed messages: 0"), 1, "{}", outcome.output);
+    }
+}
+
+/// Correct: the probe finds the message, which waits at its sender behind the envelope limit.
+#[test]
+fn known_issue_probe_misses_a_message_in_transit_that_a_native_one_has_overtaken() {
+    let fixture = Fixture::new([Mpi::OpenMpi; 2], "order_across_paths.c", &["-DBACKLOG_COUNT=5000"]);
+    let outcome = fixture.expect_success("receive_buffer = '1 MiB'", &[]);
+    assert_eq!(outcome.count_lines("missed messages: 1"), 1, "{}", outcome.output);
+}

@@ -36,6 +36,7 @@ pub unsafe fn forward_exchange(native: &Symbol, words: [usize; 12]) -> Option<i3
 /// Serves the Wait and Test functions while every request is purely native.
 #[inline(always)]
 pub unsafe fn forward_completion<const N: usize>(native: &Symbol, words: [usize; N]) -> Option<i32> {
+    progress::record_native_result();
     // SAFETY: guaranteed by the caller.
     if request::has_registered_requests() { None } else { unsafe { native.call_function(&words) } }
 }

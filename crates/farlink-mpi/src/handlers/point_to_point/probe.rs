@@ -110,6 +110,9 @@ fn run_probe(
     let Route::Endpoint(communicator, rank) = route_receive(&comm, source, tag)? else {
         return call.forward_natively();
     };
+    if flag.is_some() && rank.is_none_or(|rank| get_session().endpoint.is_local(rank)) {
+        progress::read_local_input();
+    }
     let scope = if flag.is_none() { ProbeScope::Payload } else { ProbeScope::Envelope };
     let probe =
         Probe { communicator, pattern: create_pattern(communicator, rank, tag), is_claiming: output.is_some(), scope };

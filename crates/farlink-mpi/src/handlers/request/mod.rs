@@ -74,6 +74,7 @@ fn add_freed_request(request: Arc<OwnRequest>) {
 pub fn cancel_request(call: &Call, handle: Slot<Request>) -> Result<()> {
     let Some(request) = find_own_request(handle.read()?) else { return call.forward_natively() };
     progress::flush_posts();
+    progress::read_local_input();
     let long_send = match &mut *request.state.lock() {
         State::Active(operation) => {
             operation.request_cancellation();

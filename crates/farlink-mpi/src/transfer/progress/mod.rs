@@ -30,6 +30,11 @@ use farlink_runtime::deferral::allow_signals;
 /// A sleep postpones the signal handlers of its thread.
 const MAX_RELIEVED_SLEEP: Duration = Duration::from_secs(1);
 
+/// Bounds `read_local_input` while a peer keeps sending.
+const MAX_INPUT_PASS_COUNT: usize = 256;
+
+/// Whether the program may have seen a native message since the last `read_local_input`.
+static HAS_NATIVE_RESULT: AtomicBool = AtomicBool::new(false);
 static HAS_NATIVE_CALL: AtomicBool = AtomicBool::new(false);
 static SCHEDULE: Schedule = Schedule::new();
 static WATCHERS: LazyLock<Notifier> = LazyLock::new(Notifier::default);
@@ -40,6 +45,27 @@ pub fn record_native_use() {
     SCHEDULE.record_use();
     if !HAS_NATIVE_CALL.load(Ordering::Relaxed) {
         HAS_NATIVE_CALL.store(true, Ordering::Relaxed);
+    }
+    record_native_result();
+}
+
+/// Records a call that may show the program a native message.
+#[inline(always)]
+pub fn record_native_result() {
+    if !HAS_NATIVE_RESULT.load(Ordering::Relaxed) {
+        HAS_NATIVE_RESULT.store(true, Ordering::Relaxed);
+    }
+}
+
+/// Passes the site-local messages that have reached this host to matching, if a native message may have overtaken them.
+/// Call it before a non-blocking probe or the cancellation of a receive.
+#[inline]
+pub fn read_local_input() {
+    // A call with an array of requests can complete a native one without a record.
+    if HAS_NATIVE_RESULT.load(Ordering::Relaxed) || super::request::has_registered_requests() {
+        HAS_NATIVE_RESULT.store(false, Ordering::Relaxed);
+        let local = get_session().endpoint.get_local();
+        (0..MAX_INPUT_PASS_COUNT).all(|_| (run_without_yield(poll_channel) == Some(true)) | local.run_pass());
     }
 }
 
