@@ -310,6 +310,7 @@ Bugs:
 - [A blocked standard error hid an exit, and kept an MPI site from ending](bug-blocked-standard-error.md)
 - [The first launch on a node wrote the library once for each rank](bug-concurrent-extraction.md)
 - [Under Hydra, a crash before `MPI_Init` hung the site](bug-crash-before-initialization-hangs-hydra.md)
+- [`exec` ended a checkpoint after `failure_timeout`](bug-exec-ends-a-checkpoint-early.md)
 - [`exec` gave a wrong cause under `mpiexec -pmi-port`](bug-exec-under-pmi-port.md)
 - [`_exit` after a late `MPI_Session_finalize` ended a healthy site](bug-exit-after-late-session.md)
 - [A rank whose collective failed after `MPI_Abort` still exited with its own status](bug-exit-before-the-verdict-of-an-abort.md)
@@ -326,10 +327,13 @@ Bugs:
 - [A signal handler inside a cross-site send silenced its rank](bug-handler-inside-send.md)
 - [Under Hydra, the ranks beside a crashed one were only silent](bug-hydra-kills-the-site.md)
 - [Under Hydra, another site lost the code of `MPI_Abort`](bug-hydra-replaces-abort-code.md)
+- [MPICH's `mpiexec` exited with 0 after a signal](bug-hydra-status-after-a-signal.md)
 - [A name server outage hid an exit](bug-lost-exit-report.md)
 - [A rank behind a script outlived its `exec`](bug-rank-outlives-exec.md)
 - [SIGTERM for `exec` left a rank behind a script alive](bug-rank-outlives-terminated-script.md)
 - [A `TMPDIR` with a read-only access control list was refused](bug-read-only-acl-refused.md)
+- [Open MPI's `mpirun --enable-recovery` exits with 0 after a failed run](bug-recovery-hides-the-status.md)
+- [A program without the preload and the guard runs within its site](bug-run-without-the-guard.md)
 - [`status` discarded the failure of one rank's script](bug-script-failure-discarded.md)
 - [Postponed real-time signals ran out of order](bug-real-time-signals-out-of-order.md)
 - [A signal by name was lost just after the start of `exec`](bug-signal-by-name-at-start.md)
@@ -379,25 +383,27 @@ Bugs:
 - [After a verdict, `MPI_Finalize` waited for a rank in a site-local collective](bug-deadlock-after-verdict.md)
 - [One `MPI_Ireduce` disabled the deadlock detector](bug-deadlock-hidden-by-reduce.md)
 - [One call of a second thread hid a deadlock after a verdict](bug-deadlock-hidden-by-thread.md)
-- [`MPI_Comm_disconnect` hangs on a freed site-local request after a verdict](bug-disconnect-after-a-verdict.md)
-- [`MPI_Comm_disconnect` of the result of a failed `MPI_Comm_idup` crashes](bug-disconnect-of-a-failed-duplicate.md)
+- [`MPI_Comm_disconnect` hung on a freed site-local request after a verdict](bug-disconnect-after-a-verdict.md)
+- [`MPI_Comm_disconnect` of the result of a failed `MPI_Comm_idup` crashed](bug-disconnect-of-a-failed-duplicate.md)
 - [After an unrelated verdict, a shift with `MPI_Sendrecv` has no flow control](bug-exchange-loses-flow-control.md)
 - [An exchange whose send a verdict fails could return `MPI_SUCCESS`](bug-exchange-succeeds-at-a-verdict.md)
 - [`MPI_Sendrecv` waited for its send after a verdict](bug-exchange-waits-after-verdict.md)
 - [A failed `MPI_Comm_disconnect` left freed requests active](bug-failed-disconnect-leaves-requests.md)
-- [A failed `MPI_Waitall` leaves stale requests under Open MPI's Fortran bindings](bug-failed-waitall-in-fortran.md)
+- [A failed `MPI_Waitall` left stale requests under Open MPI's Fortran bindings](bug-failed-waitall-in-fortran.md)
 - [Freeing a communicator of a failed `MPI_Comm_idup` crashed](bug-free-after-a-failed-duplication.md)
 - [`MPI_Comm_create_group` hung after a verdict](bug-group-creation-after-verdict.md)
 - [`MPI_Intercomm_create` hung after a verdict](bug-intercommunicator-after-verdict.md)
 - [A site hung if the local leader omitted `MPI_Intercomm_create`](bug-leader-omits-intercommunicator.md)
 - [The deadlock detector ended long calls, and missed hangs](bug-long-call-taken-for-deadlock.md)
+- [Mismatched site-local collectives hid a deadlock](bug-mismatched-collectives-hide-a-deadlock.md)
 - [An `MPI_Comm_idup` that a member omits after a verdict blocks site-local constructors](bug-omitted-duplication-blocks-constructors.md)
 - [A checkpoint in a one-shot signal handler was taken for a deadlock](bug-one-shot-handler-taken-for-deadlock.md)
-- [A plain or staged send still waits after a verdict](bug-sends-wait-after-verdict.md)
+- [A plain send still waits after a verdict](bug-sends-wait-after-verdict.md)
 - [Several failed `MPI_Comm_idup` calls block site-local constructors](bug-several-failed-duplications.md)
 - [A wait for a healthy third site was taken for a deadlock](bug-third-site-taken-for-deadlock.md)
 - [A long cross-site transfer was taken for a deadlock](bug-transfer-taken-for-deadlock.md)
 - [An unrelated `MPI_Comm_free` runs the delete callbacks of a deferred parent](bug-unrelated-free-runs-a-delete-callback.md)
+- [A site that only polled after a failure kept its nodes](bug-waiting-site-has-no-limit.md)
 
 ## Collectives and datatypes
 

@@ -1,4 +1,4 @@
-# `MPI_Comm_disconnect` hangs on a freed site-local request after a verdict (open)
+# `MPI_Comm_disconnect` hung on a freed site-local request after a verdict
 
 **Found by** an independent, model-run test of the clients.
 
@@ -9,6 +9,6 @@
 **What failed.** The wait returned the failure of any member, and left the requests active. An independent, model-run test of that fix reused the buffer of a freed
 send after the failed call, and its receiver got [wrong bytes](bug-failed-disconnect-leaves-requests.md) in 2 of 2 runs. So it was undone.
 
-**Open.** A fix must copy the rest of each freed send, and cancel each unmatched freed receive.
+**Fix.** Once a member has failed, the call cancels each freed receive, and still waits until every operation has ended. A freed send above the budgets waits for its receive, as `MPI_Send` does.
 
-**Test.** `known_issue_disconnect_waits_for_a_freed_request_after_a_verdict`.
+**Test.** `disconnect_fails_although_a_freed_receive_is_pending_after_a_failure`.

@@ -1,4 +1,4 @@
-# `MPI_Comm_disconnect` of the result of a failed `MPI_Comm_idup` crashes (open)
+# `MPI_Comm_disconnect` of the result of a failed `MPI_Comm_idup` crashed
 
 **Found by** an independent, model-run test of the fix for [`MPI_Comm_free`](bug-free-after-a-failed-duplication.md).
 
@@ -7,6 +7,7 @@ with the same handle miss its delete callback, under 3 of 4 libraries. That was 
 
 **Cause.** `disconnect_communicator` passes the handle to the native library without `defer_free`, although the pending native duplication uses it, and Farlink retains it.
 
-**Left to try.** No fix was tried. The call could defer the free, as `MPI_Comm_free` does.
+**Fix.** Farlink remembers such a handle, and frees it as `MPI_Comm_free` does. Deferring only while the native part is pending would not do: a rank whose part has ended would wait in the
+native call for one that has deferred it.
 
-**Test.** `known_issue_disconnect_of_a_failed_duplicate_crashes`.
+**Test.** `result_of_a_failed_duplication_may_be_disconnected`.

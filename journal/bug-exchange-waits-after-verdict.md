@@ -22,5 +22,5 @@ A receive that discards the message could take a later one with the same tag.
 
 **Test.** `failures::exchange_does_not_wait_for_its_send_after_a_verdict`.
 
-**Still open.** [A plain or staged send](bug-sends-wait-after-verdict.md) keeps waiting, and [a send that the verdict fails can succeed](bug-exchange-succeeds-at-a-verdict.md).
+**Still open.** [A plain send](bug-sends-wait-after-verdict.md) keeps waiting, and [a send that the verdict fails can succeed](bug-exchange-succeeds-at-a-verdict.md).
 The copy also [removes the flow control of healthy pairs](bug-exchange-loses-flow-control.md).

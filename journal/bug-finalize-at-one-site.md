@@ -29,3 +29,4 @@ only after every rank of the job is closed.
 
 **Tests.** `cut_between_two_hosts_shortly_before_finalize_fails_it_at_every_site` and
 `loss_of_a_rank_while_a_staged_finalize_waits_for_another_site_fails_that_site_too` in `crates/farlink-runtime/tests`.
+`known_issue_death_in_the_native_finalize_fails_only_its_site` shows what remains. An exchange after the native finalize would have a last message too.

@@ -70,7 +70,7 @@ That is 8 ns for each message, or 0.5% at 620,000 messages a second in one rank.
 
 ## Limits
 
-A site at which no rank gives up, and one polls or may have other work, keeps waiting, as it does natively. A native transfer that lasts longer than the timeout still looks like a wait.
+A site at which no rank gives up ends by [a later rule](bug-waiting-site-has-no-limit.md). A native transfer that lasts longer than the timeout still looks like a wait.
 The totals omit the time of calls that never wait, such as `MPI_Isend` and `MPI_Test`.
 
 ## When a rank is blocked
@@ -88,7 +88,8 @@ A rank is blocked while no other site can still exchange a message with it, and 
 | --- | --- |
 | One of its ranks exits, is paused or loses its host, or two of its hosts are cut apart | Within `failure_timeout` + 3 s. After an exit, a rank with an error handler has `failure_timeout` for its checkpoint, and any other ends the site after 2 s |
 | After a declared failure, a rank *gives up*: it calls `MPI_Finalize`, or a constructor of a communicator fails | **`checkpoint_timeout` later**, an hour by default, whatever the other ranks do |
-| After a declared failure, all its ranks are [blocked](checkpoint-timeout.md#when-a-rank-is-blocked). One that computes, polls, accesses a file or runs a signal handler never is | After `checkpoint_timeout`, and never within 5 s. If a rank has given up or a local leader omits an `MPI_Intercomm_create`, and no other site can still send, after `failure_timeout` and the [time of a native transfer](../docs/operations.md#who-waits-for-whom) |
+| After a declared failure, all its ranks [only wait or poll](bug-waiting-site-has-no-limit.md) | After `checkpoint_timeout`, and never within 5 s |
+| After a declared failure, all its ranks are [blocked](checkpoint-timeout.md#when-a-rank-is-blocked), one has given up or a local leader omits an `MPI_Intercomm_create`, and no other site can still send | After `failure_timeout` and the [time of a native transfer](../docs/operations.md#who-waits-for-whom), and never within 5 s |
 
 Otherwise a site continues after a declared failure without a limit. In the first row, `abort_signal` and its grace period come first. That row holds until every rank of the site has left the
 native `MPI_Finalize`, which may take any time in a healthy job, and 5 s after a declared failure. There the death of a host's last rank [can go unnoticed](../docs/known-issues.md#reports-of-a-ranks-exit) by the other ranks.

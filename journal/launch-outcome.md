@@ -62,4 +62,4 @@ A launcher may kill the other ranks at the first nonzero exit. So where `exec` r
 waits until the site's other ranks have ended. It learns of those ranks from the site's relays, so without any it waits for its [whole limit](../docs/commands.md#exit-status).
 
 `exec` ignores signals during that wait. With `-n`, the first nonzero status of a program counts. Under a launcher and before the join, a signal that ends the program ends `exec` too, so that the launcher sees a crash.
-MPICH's `mpiexec` can exit with 0 if it gets SIGTERM itself, as it does natively.
+After a failed `MPI_Finalize`, that wait [can last for `checkpoint_timeout`](bug-exec-ends-a-checkpoint-early.md). MPICH's `mpiexec` [needs help](bug-hydra-status-after-a-signal.md) to keep a status after a signal.

@@ -135,6 +135,7 @@ impl Function<'_> {
             "start_request" | "create_persistent_request" if is_reduction => {
                 Some(format!("track_reduction_request:{}", op_index()))
             }
+            "start_request" => Some("track_start".into()),
             _ => self.tracker.map(str::to_owned),
         };
         let Some(tracker) = tracker else { return body };
@@ -181,14 +182,18 @@ impl Function<'_> {
         }
     }
 
-    /// Appends the Fortran function to `code` under each name that Open MPI gives it, if it has array arguments.
+    /// Appends the Fortran function to `code` if Farlink replaces Open MPI's.
     fn write_fortran_function(&self, code: &mut String) {
+        if self.name == "MPI_Waitall" {
+            let format_call = |words: &str| format!("fortran_wait::serve_wait(&NEXT, PMPI_Waitall, [{words}])");
+            return self.write_fortran_symbols(format_call, code);
+        }
         let Some((_, kinds)) = FORTRAN_PARAMETERS.iter().find(|row| self.operands.first() == Some(&row.0)) else {
             return;
         };
         let kinds = kinds.split(' ').chain(self.list_form_parameters().iter().copied());
         let kinds: String = kinds.map(|kind| format!("Parameter::{kind}, ")).collect();
-        let (name, lower_name, body) = (self.name, self.name.to_lowercase(), self.format_body());
+        let (name, body) = (self.name, self.format_body());
         let export = format!("{name}_EXPORT");
         let record = self.format_transfer_record("is_large");
         let body = format!("{record} Call::new(&{export}, is_large, words).run_handler(|call| {body})");
@@ -199,13 +204,17 @@ impl Function<'_> {
              serve: |is_large, words| unsafe {{ let [{names}] = *words else {{ unreachable!() }}; {body} }} }};"
         )
         .unwrap();
+        self.write_fortran_symbols(|words| format!("{name}_BINDING.serve_call(&NEXT, &[{words}])"), code);
+    }
+
+    /// Appends a function with the body from `format_call` to `code`, under each Fortran name that Open MPI has for it.
+    fn write_fortran_symbols(&self, format_call: impl Fn(&str) -> String, code: &mut String) {
+        let (name, lower_name) = (self.name, self.name.to_lowercase());
         // The last argument is the error code. The caller ignores the result.
         let (parameters, words) = format_words(self.argument_count + 1);
+        let call = format_call(&words);
         let mut write_symbol = |symbol: &str, tool_call: &str| {
-            let body = format!(
-                "{tool_call} static NEXT: NativeBinding = NativeBinding::new(c\"{symbol}\"); \
-                 {name}_BINDING.serve_call(&NEXT, &[{words}])"
-            );
+            let body = format!("{tool_call} static NEXT: NativeBinding = NativeBinding::new(c\"{symbol}\"); {call}");
             write_export(code, symbol, &parameters, &body);
         };
         // `mpi_f08` calls this name.

@@ -8,7 +8,7 @@
 use std::fs::File;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
-use std::sync::atomic::{AtomicU8, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU8, Ordering};
 use std::{env, io};
 
 use farlink_config::preload::JOIN_MARKER_VARIABLE;
@@ -19,6 +19,7 @@ const RECORD_LENGTH: usize = 16;
 
 /// The last stop signal that a handler of this process has got, or 0.
 static HANDLED_SIGNAL: AtomicU8 = AtomicU8::new(0);
+static HAS_NATIVE_FINALIZE: AtomicBool = AtomicBool::new(false);
 
 /// How far a rank has come in its latest run.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -45,6 +46,8 @@ pub struct RunRecord {
     pub has_earlier_failure: bool,
     /// The number of a stop signal that a program has got from another process and handled, or 0.
     pub handled_signal: u8,
+    /// Whether the rank has returned from the finalize of its MPI library, so that its site no longer needs it.
+    pub has_native_finalize: bool,
 }
 
 impl RunRecord {
@@ -53,6 +56,11 @@ impl RunRecord {
         if farlink_config::is_stop_signal(signal) {
             HANDLED_SIGNAL.store(signal as u8, Ordering::SeqCst);
         }
+    }
+
+    /// Sets `has_native_finalize` in this process's next record.
+    pub fn note_native_finalize() {
+        HAS_NATIVE_FINALIZE.store(true, Ordering::SeqCst);
     }
 
     /// Returns whether the latest run, and every earlier one that the rank had joined, has finalized without a failure.
@@ -70,7 +78,7 @@ impl RunRecord {
 
     fn write_record(&self, file: &File, rank: u32) -> io::Result<()> {
         let mut bytes = [0; RECORD_LENGTH];
-        postcard::to_slice(self, &mut bytes).expect("a record has at most 14 bytes");
+        postcard::to_slice(self, &mut bytes).expect("a record has at most 15 bytes");
         file.write_all_at(&bytes, get_offset(rank))
     }
 }
@@ -113,6 +121,8 @@ impl RunRecorder {
 
     pub(crate) fn record_stage(&self, run_id: u64, stage: RunStage) -> io::Result<()> {
         let handled_signal = HANDLED_SIGNAL.load(Ordering::SeqCst).max(self.record.handled_signal);
-        RunRecord { stage, run_id: Some(run_id), handled_signal, ..self.record }.write_record(&self.file, self.rank)
+        let has_native_finalize = HAS_NATIVE_FINALIZE.load(Ordering::SeqCst);
+        RunRecord { stage, run_id: Some(run_id), handled_signal, has_native_finalize, ..self.record }
+            .write_record(&self.file, self.rank)
     }
 }

@@ -54,11 +54,19 @@ fn site_continues_without_a_limit_until_a_rank_gives_up() {
     assert!(checkpoint_count == 1 && !outcome.output.contains("deadlock"), "{}", outcome.output);
 }
 
+#[test]
+fn rank_that_starts_transfers_or_computes_between_its_polls_keeps_its_site() {
+    for mode in ["polled-transfers", "work-between-polls"] {
+        let (outcome, checkpoint_count) = run_program(Mpi::Mpich, "abandoned_site.c", mode, true);
+        assert!(checkpoint_count == 1 && !outcome.output.contains("deadlock"), "{mode}: {}", outcome.output);
+    }
+}
+
 /// The site should end after `checkpoint_timeout`.
 #[test]
-fn known_issue_site_keeps_polling_if_no_rank_gives_up() {
-    let (outcome, checkpoint_count) = run_program(Mpi::Mpich, "abandoned_site.c", "mutual-poll", true);
-    assert!(checkpoint_count == 2 && !outcome.output.contains("deadlock"), "{}", outcome.output);
+fn known_issue_site_keeps_waiting_in_a_file_call_if_no_rank_gives_up() {
+    let output = run_program(Mpi::OpenMpi, "abandoned_site.c", "file", true).0.output;
+    assert!(output.contains("the wait has outlasted checkpoint_timeout") && !output.contains("deadlock"), "{output}");
 }
 
 /// Expects a deadlock in which no rank has given up, and rank 0 is in `function`.
@@ -69,17 +77,30 @@ fn expect_blocked_call(mpi: Mpi, source: &str, mode: &str, function: &str) {
     assert!(outcome.output.contains(&format!("such as rank 0 in {function}\n")), "{}", outcome.output);
 }
 
+test_libraries!(polling_site_ends_although_no_rank_gives_up, [open_mpi, mpich], |mpi| {
+    expect_blocked_call(mpi, "abandoned_site.c", "mutual-poll", "a polling loop");
+});
+
+#[test]
+fn blocked_site_with_custom_error_handlers_ends_although_no_rank_gives_up() {
+    expect_blocked_call(Mpi::Mpich, "abandoned_site.c", "mutual-handler", "MPI_Recv");
+}
+
+#[test]
+fn site_in_mismatched_collectives_ends_although_no_rank_gives_up() {
+    expect_blocked_call(Mpi::Mpich, "abandoned_site.c", "mismatch", "MPI_Barrier");
+}
+
 /// A rank whose exit has no report looks the same until `failure_timeout`.
 #[test]
 fn blocked_site_ends_although_a_remote_rank_could_still_send() {
     expect_blocked_call(Mpi::Mpich, "abandoned_site.c", "open-rank", "MPI_Recv");
 }
 
-/// The call should fail, because a member has.
-#[test]
-fn known_issue_disconnect_waits_for_a_freed_request_after_a_failure() {
-    expect_blocked_call(Mpi::Mpich, "calls_after_failure.c", "disconnect", "MPI_Comm_disconnect");
-}
+test_libraries!(disconnect_fails_although_a_freed_receive_is_pending_after_a_failure, [open_mpi, mpich], |mpi| {
+    let (outcome, checkpoint_count) = run_program(mpi, "calls_after_failure.c", "disconnect", true);
+    assert_eq!(checkpoint_count, 2, "{}", outcome.output);
+});
 
 /// The send should return, because its destination has made the matching call.
 #[test]
@@ -87,10 +108,10 @@ fn known_issue_send_waits_for_a_receive_that_a_failed_exchange_has_cancelled() {
     expect_blocked_call(Mpi::OpenMpi, "sends_after_failure.c", "plain", "MPI_Send");
 }
 
-/// The exchange should return, as it does with a buffer in host memory.
 #[test]
-fn known_issue_exchange_waits_for_a_staged_send_after_a_failure() {
-    expect_blocked_call(Mpi::OpenMpi, "sends_after_failure.c", "staged", "MPI_Sendrecv");
+fn exchange_does_not_wait_for_a_staged_send_after_a_failure() {
+    let (outcome, checkpoint_count) = run_program(Mpi::OpenMpi, "sends_after_failure.c", "staged", true);
+    assert_eq!(checkpoint_count, 2, "{}", outcome.output);
 }
 
 #[track_caller]

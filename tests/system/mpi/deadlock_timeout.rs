@@ -31,6 +31,22 @@ fn long_native_non_blocking_collective_is_no_deadlock() {
 }
 
 #[test]
+fn long_native_barrier_on_a_duplicate_is_no_deadlock() {
+    expect_complete_transfer("barrier");
+}
+
+#[test]
+fn mismatched_site_local_collectives_are_a_deadlock() {
+    let mut fixture = create_fixture();
+    // The signal ends the ranks, which are blocked in the library.
+    (fixture.prologue, fixture.timeout) = (crate::failures::ABORT_SIGNAL_PROLOGUE, "1m");
+    for mode in ["other-function", "other-communicator"] {
+        let output = fixture.run_program(&format!("expect = 'fails'\n{SCENARIO_HEAD}"), &[mode]).output;
+        assert!(output.contains("deadlock: ") && !output.contains(": failed: "), "{mode}: {output}");
+    }
+}
+
+#[test]
 fn long_signal_handler_without_a_wrapper_is_no_deadlock() {
     create_fixture().expect_success(SCENARIO_HEAD, &["unwrapped-handler"]);
 }

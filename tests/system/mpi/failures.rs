@@ -168,13 +168,10 @@ fn known_issue_unrelated_free_runs_the_delete_callback_of_a_deferred_parent() {
     assert!(outcome.output.contains("an unrelated free runs the delete callback"), "{}", outcome.output);
 }
 
-/// The call should return, as `MPI_Comm_free` does.
-#[test]
-fn known_issue_disconnect_of_a_failed_duplicate_crashes() {
-    let fixture = Fixture::new([Mpi::OpenMpi; 2], "calls_after_failure.c", &[]);
-    let outcome = fixture.run_program(LONG_TIMEOUT, &["disconnect-duplicate"]);
-    assert!(outcome.output.contains("MPI_Comm_disconnect crashes"), "{}", outcome.output);
-}
+test_libraries!(result_of_a_failed_duplication_may_be_disconnected, [open_mpi, mpich, open_mpi_5], |mpi| {
+    expect_checkpoints_after_failure(mpi, "disconnect-duplicate");
+    expect_checkpoints_after_failure(mpi, "disconnect-later");
+});
 
 #[test]
 fn exit_within_the_grace_period_of_an_abort_flushes_streams() {

@@ -64,10 +64,10 @@ fn known_issue_freed_buffered_sends_are_copied_beyond_the_budgets() {
 
 /// The request should be null under both libraries. A wait for the stale handle never returns.
 #[test]
-fn known_issue_failed_waitall_leaves_stale_requests_in_fortran() {
+fn known_issue_failed_wait_leaves_a_stale_request_in_fortran() {
     for (mpi, expected_count) in [(Mpi::Mpich, 0), (Mpi::OpenMpi, 1)] {
-        let outcome = Fixture::new([mpi; 2], "failed_waitall.F90", &[]).expect_success("", &[]);
-        assert_eq!(outcome.count_lines("the request is stale"), expected_count, "{}", outcome.output);
+        let outcome = Fixture::new([mpi; 2], "failed_waitall.F90", &["-DSINGLE_WAIT"]).expect_success("", &[]);
+        assert_eq!(outcome.count_lines("MPI_Wait leaves a stale request"), expected_count, "{}", outcome.output);
     }
 }
 

@@ -3,6 +3,7 @@
 use crate::fixture::{Fixture, Mpi, Outcome, SITES};
 
 pub const LONG_TIMEOUT: &str = "expect = 'fails'\nfailure_timeout = '10m'";
+const SHORT_TIMEOUT: &str = "expect = 'fails'\nfailure_timeout = '3s'";
 
 pub fn create_fixture(implementations: [Mpi; 2], source: &str) -> Fixture {
     let mut fixture = Fixture::new(implementations, source, &[]);
@@ -53,10 +54,58 @@ test_libraries!(later_nonzero_status_of_a_program_is_that_of_its_launch, [open_m
 
 /// Open MPI's launcher ends the other ranks at a nonzero exit, also after their finalize.
 #[test]
-fn wait_for_the_other_ranks_ends_after_the_failure_timeout() {
-    let fixture = create_fixture([Mpi::OpenMpi; 2], "unfinalized.c");
-    let outcome = fixture.run_program("expect = 'fails'\nfailure_timeout = '3s'", &["endless-checkpoint"]);
+fn wait_for_the_other_ranks_ends_after_the_checkpoint_timeout() {
+    let mut fixture = create_fixture([Mpi::OpenMpi; 2], "unfinalized.c");
+    // The arguments are `farlink exec --site SITE --config FILE` and the program.
+    let script =
+        r#"{ echo 'checkpoint_timeout = "6s"'; cat "$6"; } > job-$$.toml; exec "${@:1:5}" job-$$.toml "${@:7}""#;
+    std::fs::write(fixture.directory.path().join("timeout.sh"), script).unwrap();
+    fixture.wrapper = "bash timeout.sh";
+    let outcome = fixture.run_program(SHORT_TIMEOUT, &["endless-checkpoint"]);
     assert_eq!(outcome.get_exit_status("atmosphere"), 1, "{}", outcome.output);
+}
+
+#[test]
+fn checkpoint_outlasts_the_failure_timeout_after_another_rank_has_finalized_and_exited() {
+    let fixture = create_fixture([Mpi::OpenMpi; 2], "unfinalized.c");
+    let outcome = fixture.run_program(SHORT_TIMEOUT, &["long-checkpoint"]);
+    assert!(fixture.directory.path().join("checkpoint-3").exists(), "{}", outcome.output);
+    assert_eq!(outcome.get_exit_status("atmosphere"), 1, "{}", outcome.output);
+}
+
+#[test]
+fn exit_without_finalize_after_an_error_waits_only_for_the_failure_timeout() {
+    let output = create_fixture([Mpi::OpenMpi; 2], "unfinalized.c").run_program(SHORT_TIMEOUT, &["no-finalize"]).output;
+    let is_notice =
+        |line: &str| line.contains("of site atmosphere ended with status 0") && line.ends_with("or after 6s");
+    assert!(output.lines().any(is_notice), "{output}");
+}
+
+// Hydra loses a status only if it reaps the process late, so one run may not show that.
+test_libraries!(failed_launch_has_a_nonzero_status_after_a_signal_for_hydra, [mpich, mpich_5], |mpi| {
+    let fixture = create_fixture([mpi; 2], "signaled_launcher.c");
+    for mode in ["default", "default", "exit", "exit", "finalize", "finalize"] {
+        let outcome = fixture.run_program(LONG_TIMEOUT, &[mode]);
+        let statuses = get_exit_statuses(&outcome);
+        assert!(statuses[0] != 0 && (statuses[1] == 0) == (mode == "finalize"), "{mode}: {}", outcome.output);
+    }
+});
+
+/// Both launches should fail. This launcher ignores the statuses of its ranks, and their aborts.
+#[test]
+fn known_issue_launcher_with_recovery_exits_with_zero_after_an_abort() {
+    let mut fixture = create_fixture([Mpi::OpenMpi; 2], "failures.c");
+    fixture.launcher_options = "--enable-recovery";
+    let outcome = fixture.run_program(LONG_TIMEOUT, &["abort", "7", "receive"]);
+    assert_eq!(outcome.count_lines("MPI_Abort was called with code 7"), 1, "{}", outcome.output);
+    assert_eq!(get_exit_statuses(&outcome), [0, 0], "{}", outcome.output);
+}
+
+/// Both launches should have the same outcome.
+#[test]
+fn known_issue_death_in_the_native_finalize_fails_only_its_site() {
+    let outcome = create_fixture([Mpi::OpenMpi; 2], "finalize.c").run_program(LONG_TIMEOUT, &["native", "late-kill"]);
+    assert!(matches!(get_exit_statuses(&outcome), [1..=255, 0]), "{}", outcome.output);
 }
 
 /// The launch should fail as soon as its other rank has ended. Nothing reports the exit of a rank that has finalized.
@@ -67,8 +116,26 @@ fn known_issue_death_at_the_end_of_finalize_behind_a_script_delays_its_launcher(
     let outcome = fixture.run_program("failure_timeout = '5s'", &[]);
     assert_eq!(get_exit_statuses(&outcome), [1, 0], "{}", outcome.output);
     assert_eq!(outcome.count_lines("has finalized"), 3, "{}", outcome.output);
+    let delay = measure_launcher_delay(&fixture);
+    assert!(delay.as_secs() >= 5, "the launcher exited {delay:?} after its last rank");
+}
+
+/// The launch should fail as soon as its ranks have ended. Only a relay can tell one `exec` of the others.
+#[test]
+fn known_issue_failed_launch_without_relays_outlasts_its_ranks() {
+    let mut fixture = create_fixture([Mpi::Mpich; 2], "failures.c");
+    fixture.prologue = r#""$0" "$@"; touch "$FARLINK_SITE.ended"; exit"#;
+    fixture.site_keys = "relays = 1";
+    let scenario_head = "failure_timeout = '3s'\n[[fault]]\naction = 'kill'\nrelay = 'ocean-1'\nat = '5s'";
+    let outcome = fixture.run_program(scenario_head, &["survive"]);
+    assert_eq!(outcome.get_exit_status("ocean"), 1, "{}", outcome.output);
+    let delay = measure_launcher_delay(&fixture);
+    assert!(delay.as_secs() >= 5, "the launcher exited {delay:?} after its last rank");
+}
+
+/// Returns the time from the file `ocean.ended` to the exit of that site's launcher.
+fn measure_launcher_delay(fixture: &Fixture) -> std::time::Duration {
     let [end_time, exit_time] = ["ocean.ended", "ocean.exited"]
         .map(|name| fixture.directory.path().join(name).metadata().unwrap().modified().unwrap());
-    let delay = exit_time.duration_since(end_time).unwrap();
-    assert!(delay.as_secs() >= 5, "the launcher exited {delay:?} after its last rank");
+    exit_time.duration_since(end_time).unwrap()
 }

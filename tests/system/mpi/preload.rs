@@ -62,6 +62,15 @@ fn program_without_the_guard_fails_at_its_exit() {
     assert_eq!(expect_refusal(&fixture, "links its MPI statically"), 4);
 }
 
+/// The program should fail in `MPI_Init`, before it computes with the ranks of one site.
+#[test]
+fn known_issue_program_without_the_guard_runs_within_its_site() {
+    let mut fixture = Fixture::new([Mpi::Mpich; 2], "initialization.c", &[]);
+    fixture.prologue = "unset LD_PRELOAD OMPI_MCA_hook MPIR_CVAR_REDUCE_SHORT_MSG_SIZE";
+    let output = fixture.run_program("", &[]).output;
+    assert!(output.contains("initialized with 2 ranks"), "{output}");
+}
+
 #[test]
 fn tool_interface_may_start_before_the_initialization() {
     let outcome = Fixture::new([Mpi::OpenMpi, Mpi::Mpich], "initialization.c", &[]).run_program("", &["tools"]);

@@ -89,3 +89,7 @@ test_libraries!(freed_buffered_send_keeps_its_data_after_a_detach, [open_mpi, mp
     let budgets = "send_buffer = '1 MiB'\nreceive_buffer = '1 MiB'";
     Fixture::new([mpi; 2], "freed_buffered_send.c", &[]).expect_success(budgets, &[]);
 });
+
+test_libraries!(failed_waitall_returns_its_requests_and_statuses_in_fortran, fortran, |mpi| {
+    Fixture::new([mpi; 2], "failed_waitall.F90", &[]).expect_success("", &[]);
+});

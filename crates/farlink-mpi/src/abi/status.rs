@@ -58,6 +58,10 @@ impl Status {
         status.get()
     }
 
+    pub fn get_fields(&self) -> [i32; 8] {
+        self.0
+    }
+
     pub fn get_error(&self) -> i32 {
         self.0[Self::get_source_index() + 2]
     }

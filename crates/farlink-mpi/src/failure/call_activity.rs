@@ -10,11 +10,13 @@ use std::sync::atomic::{AtomicBool, AtomicUsize};
 use std::time::Duration;
 
 use farlink_proto::Time;
-use farlink_runtime::calls::{CallArguments, CommunicatorId, Function, Peer, Tag, ThreadRecord, WaitTarget};
+use farlink_runtime::calls::{
+    CallArguments, CommunicatorId, Function, NativeCollective, Peer, Tag, ThreadRecord, WaitTarget,
+};
 
 use super::collective_log::{self, CollectiveId};
 use super::signal_handlers::has_unwrapped_handler;
-use super::transfer_time;
+use super::{transfer_time, wait_timer};
 use crate::abi::{Comm, Op, Slot, get_abi};
 use crate::objects::communicator::inspect_communicator;
 use crate::objects::operator::kernel::is_predefined;
@@ -87,16 +89,19 @@ pub fn record_other_work() {
 
 #[inline(always)]
 fn track_call<T>(function: &'static Function, comm: Comm, peer: u32, tag: u32, body: impl FnOnce() -> T) -> T {
-    match find_record() {
+    wait_timer::record_progress();
+    let result = match find_record() {
         Some(record) => record.track_call(function, CallArguments { communicator: comm.0 as u64, peer, tag }, body),
         None => body(),
-    }
+    };
+    wait_timer::record_progress();
+    result
 }
 
 #[inline]
 fn run_collective(function: &'static Function, comm: usize, bits: u32, body: impl FnOnce() -> i32) -> i32 {
     let comm = Comm::from_word(comm);
-    collective_log::enter_collective(collective_log::find_group_id(comm));
+    collective_log::enter_collective(collective_log::find_group_id(comm), function.name, comm);
     track_call(function, comm, NO_PEER, bits | HAS_COMMUNICATOR_BIT | IS_COLLECTIVE_BIT, body)
 }
 
@@ -139,6 +144,19 @@ pub fn track_completion(function: &'static Function, body: impl FnOnce() -> i32)
     track_call(function, Comm(0), NO_PEER, 0, body)
 }
 
+#[inline(always)]
+pub fn track_poll(_: &Function, body: impl FnOnce() -> i32) -> i32 {
+    wait_timer::record_poll();
+    body()
+}
+
+/// Serves the calls that start an operation, and do not wait for it.
+#[inline(always)]
+pub fn track_start(_: &Function, body: impl FnOnce() -> i32) -> i32 {
+    wait_timer::record_progress();
+    body()
+}
+
 #[inline]
 pub fn track_collective(function: &'static Function, comm: usize, body: impl FnOnce() -> i32) -> i32 {
     run_collective(function, comm, 0, body)
@@ -154,8 +172,17 @@ pub fn track_file_opening(function: &'static Function, comm: usize, body: impl F
 }
 
 /// `build.rs` also passes the errors of this and the next kind to the [deadline](super::checkpoint_deadline).
-pub fn track_constructor(function: &'static Function, comm: usize, body: impl FnOnce() -> i32) -> i32 {
-    run_collective(function, comm, 0, body)
+pub unsafe fn track_constructor(
+    function: &'static Function,
+    comm: usize,
+    child_pointer: usize,
+    body: impl FnOnce() -> i32,
+) -> i32 {
+    let code = run_collective(function, comm, 0, body);
+    // SAFETY: guaranteed by the caller.
+    let child = (code == 0).then(|| unsafe { Slot::<Comm>::new(child_pointer) }.read().ok()).flatten();
+    collective_log::record_creation(Comm::from_word(comm), child);
+    code
 }
 
 /// Serves the constructors whose participants are not the members of `comm`.
@@ -165,7 +192,9 @@ pub fn track_group_constructor(function: &'static Function, comm: usize, body: i
 
 pub unsafe fn track_communicator_free(_: &Function, comm_pointer: usize, body: impl FnOnce() -> i32) -> i32 {
     // SAFETY: guaranteed by the caller.
-    let (comm, code) = (unsafe { Slot::<Comm>::new(comm_pointer) }.read(), body());
+    let comm = unsafe { Slot::<Comm>::new(comm_pointer) }.read().ok();
+    comm.into_iter().for_each(collective_log::remove_lineage);
+    let code = body();
     // A delete callback may have used the communicator.
     comm.into_iter().for_each(collective_log::remove_handle);
     code
@@ -194,7 +223,7 @@ pub unsafe fn track_window_creation(
 pub fn track_window_collective(function: &'static Function, window: usize, body: impl FnOnce() -> i32) -> i32 {
     let window = Window::from_word(window);
     let group = collective_log::find_known_group_id(window);
-    collective_log::enter_collective(group);
+    collective_log::enter_collective(group, function.name, window);
     if group.is_some() { track_call(function, window, NO_PEER, IS_COLLECTIVE_BIT, body) } else { body() }
 }
 
@@ -207,18 +236,18 @@ pub unsafe fn track_window_free(function: &'static Function, window_pointer: usi
 }
 
 /// Serves the calls after which a wait need not be one for the ranks of the job.
-pub fn track_other_work(_: &Function, body: impl FnOnce() -> i32) -> i32 {
+pub fn track_other_work(function: &Function, body: impl FnOnce() -> i32) -> i32 {
     record_other_work();
-    body()
+    track_start(function, body)
 }
 
 /// A user operation of a non-blocking or persistent reduction runs inside a later call.
 pub fn track_reduction_request(function: &Function, op: usize, body: impl FnOnce() -> i32) -> i32 {
-    if is_predefined(Op::from_word(op)) { body() } else { track_other_work(function, body) }
+    if is_predefined(Op::from_word(op)) { track_start(function, body) } else { track_other_work(function, body) }
 }
 
 /// Returns the site-local collective that a call with `arguments` is, if any.
-pub(super) fn find_collective(arguments: CallArguments) -> Option<CollectiveId> {
+pub(super) fn find_collective(arguments: CallArguments) -> Option<(CollectiveId, NativeCollective)> {
     let is_collective = arguments.peer == NO_PEER && arguments.tag & IS_COLLECTIVE_BIT != 0;
     is_collective.then(|| collective_log::find_last_collective(Comm(arguments.communicator as usize)))?
 }
@@ -237,7 +266,7 @@ pub fn describe_wait(arguments: CallArguments) -> WaitTarget {
         communicator: (bits & HAS_COMMUNICATOR_BIT != 0).then_some(communicator),
         peer,
         tag: has_peer.then(|| if tag as i32 == abi.any_tag { Tag::Any } else { Tag::Value(tag.into()) }),
-        collective: find_collective(arguments).map(|id| id.group.describe_group()),
+        collective: find_collective(arguments).map(|(_, collective)| collective),
         may_work: bits & MAY_WORK_BIT != 0 || HAS_OTHER_WORK.load(Relaxed) || has_unwrapped_handler(),
         max_transfer_time: transfer_time::get_max_transfer_time(),
     }

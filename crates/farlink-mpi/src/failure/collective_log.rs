@@ -25,12 +25,6 @@ pub struct GroupId {
     pub member_count: u32,
 }
 
-impl GroupId {
-    pub fn describe_group(self) -> NativeCollective {
-        NativeCollective { group_id: self.member_hash, member_count: self.member_count }
-    }
-}
-
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct CollectiveId {
     pub group: GroupId,
@@ -40,7 +34,24 @@ pub struct CollectiveId {
 
 /// The groups of communicators and windows.
 static HANDLE_GROUPS: HandleTable<Comm, Option<GroupId>> = HandleTable::new();
-static ENTERED_COUNTS: Mutex<FxHashMap<GroupId, u64>> = Mutex::new(FxHashMap::with_hasher(FxBuildHasher));
+static LAST_CALLS: Mutex<FxHashMap<GroupId, LastCall>> = Mutex::new(FxHashMap::with_hasher(FxBuildHasher));
+static LINEAGES: HandleTable<Comm, Lineage> = HandleTable::new();
+
+/// The last collective that this rank has entered in a group.
+#[derive(Clone, Copy)]
+struct LastCall {
+    sequence_number: u64,
+    function_name: &'static str,
+    handle: Comm,
+}
+
+/// Tells communicators with the same members apart. It is equal at all members.
+#[derive(Clone, Copy, Default, Hash)]
+struct Lineage {
+    /// A hash of the parent's lineage at the creation, or 0 if not all members of the parent took part in that.
+    id: u64,
+    child_count: u64,
+}
 
 /// Frees `handle`. Returns `None` if a sampled member is outside the site, such as a spawned process.
 fn convert_group(handle: GroupHandle, site_group: GroupHandle) -> Option<GroupId> {
@@ -87,18 +98,43 @@ pub fn remove_handle(handle: Comm) {
     HANDLE_GROUPS.remove(handle);
 }
 
-pub fn enter_collective(group: Option<GroupId>) {
+/// Counts a constructor that all members of `parent` call, and that has returned `child`.
+pub fn record_creation(parent: Comm, child: Option<Comm>) {
+    LINEAGES.update(|lineages| {
+        let lineage = lineages.entry(parent).or_default();
+        lineage.child_count += 1;
+        let id = FxBuildHasher.hash_one(*lineage);
+        lineages.extend(child.map(|child| (child, Lineage { id, child_count: 0 })));
+    });
+}
+
+/// Call this before the native free, after which another thread may get `comm`.
+pub fn remove_lineage(comm: Comm) {
+    LINEAGES.remove(comm);
+}
+
+pub fn enter_collective(group: Option<GroupId>, function_name: &'static str, handle: Comm) {
     if let Some(group) = group {
-        *ENTERED_COUNTS.lock().entry(group).or_default() += 1;
+        let (mut calls, first_call) = (LAST_CALLS.lock(), LastCall { sequence_number: 0, function_name, handle });
+        let call = calls.entry(group).or_insert(first_call);
+        *call = LastCall { sequence_number: call.sequence_number + 1, ..first_call };
     }
 }
 
 /// Returns the last collective that this rank has entered among the members of a communicator or a window.
-pub fn find_last_collective(handle: Comm) -> Option<CollectiveId> {
+pub fn find_last_collective(handle: Comm) -> Option<(CollectiveId, NativeCollective)> {
     let group = find_known_group_id(handle)?;
-    Some(CollectiveId { group, sequence_number: *ENTERED_COUNTS.lock().get(&group)? })
+    let LastCall { sequence_number, function_name, handle } = *LAST_CALLS.lock().get(&group)?;
+    // A large-count variant matches the plain function.
+    let call = (function_name.trim_end_matches("_c"), LINEAGES.find_value(handle).unwrap_or_default().id);
+    let (group_id, member_count, call_id) =
+        (group.member_hash, group.member_count, FxBuildHasher.hash_one(call) as u32);
+    Some((
+        CollectiveId { group, sequence_number },
+        NativeCollective { group_id, member_count, sequence_number, call_id },
+    ))
 }
 
 pub fn has_entered(id: CollectiveId) -> bool {
-    ENTERED_COUNTS.lock().get(&id.group).is_some_and(|count| *count >= id.sequence_number)
+    LAST_CALLS.lock().get(&id.group).is_some_and(|call| call.sequence_number >= id.sequence_number)
 }

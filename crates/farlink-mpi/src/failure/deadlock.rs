@@ -1,11 +1,12 @@
-//! Finds a site whose ranks are all blocked after a declared failure, so that it need not wait for the
-//! [deadline](super::checkpoint_deadline).
+//! Finds a site whose ranks all wait after a declared failure, which needs no [deadline](super::checkpoint_deadline).
 //!
-//! A rank is *passive* while its [sampled](farlink_runtime::calls) threads stay in their calls. A call that may work counts
-//! only if it is a site-local collective. The site is deadlocked if every rank has been passive for `checkpoint_timeout`,
-//! some have not finalized, and each such collective has a member that has not entered it. `failure_timeout` and the
-//! [time of a native transfer](super::transfer_time) suffice if a rank shows an [`Omission`], no rank of another site can
-//! still send, and no cross-site message is in transit.
+//! The site is deadlocked if every rank has [only waited](super::wait_timer) for `checkpoint_timeout`, and some have not
+//! finalized.
+//!
+//! `failure_timeout` and the [time of a native transfer](super::transfer_time) suffice if a rank shows an [`Omission`], every
+//! rank is passive, no rank of another site can still send, no cross-site message is in transit, and each site-local
+//! collective has a member that has not entered it. A rank is *passive* while its [sampled](farlink_runtime::calls) threads
+//! stay in their calls. A call that may work counts only if it is such a collective.
 //!
 //! One token circulates in the site, as in Dijkstra's termination detection. An active rank keeps it, and restarts the
 //! search once it is passive. Each round counts the ranks that have entered one collective, and selects the next one.
@@ -20,10 +21,13 @@ use super::checkpoint_deadline::Omission;
 use super::collective_log::{self, CollectiveId};
 use super::signal_handlers::has_unwrapped_handler;
 use super::transfer_time::get_max_transfer_time;
+use super::wait_timer::WaitTimer;
 use crate::state::session::Session;
 
 /// Shorter values of the two timeouts do not apply here.
 const MIN_PASSIVE_TIME: Duration = Duration::from_secs(5);
+/// Stands for the call of a rank that is in none.
+const POLLING_NAME: &str = "a polling loop";
 
 #[derive(Default, Serialize, Deserialize)]
 struct Token {
@@ -33,7 +37,7 @@ struct Token {
     omission: Option<(Omission, u32)>,
     /// The least world rank that has not finalized, with the name of its call.
     blocked_rank: Option<(u32, String)>,
-    /// Whether a rank has been passive for less than `checkpoint_timeout`.
+    /// Whether a rank has waited for less than `checkpoint_timeout`.
     has_recent_activity: bool,
     /// The collective of this round. The first round has none.
     collective: Option<CollectiveId>,
@@ -59,19 +63,20 @@ impl Token {
 
     fn add_rank(&mut self, rank: u32, waits: &[Wait], omission: Option<Omission>, has_recent_activity: bool) {
         self.omission = self.omission.into_iter().chain(omission.map(|omission| (omission, rank))).min();
-        let calls = waits.iter().filter(|wait| wait.function != FINALIZE_NAME);
-        self.blocked_rank = calls.map(|wait| (rank, wait.function.to_owned())).chain(self.blocked_rank.take()).min();
+        let names = waits.iter().map(|wait| wait.function).chain(waits.is_empty().then_some(POLLING_NAME));
+        let names = names.filter(|name| *name != FINALIZE_NAME);
+        self.blocked_rank = names.map(|name| (rank, name.to_owned())).chain(self.blocked_rank.take()).min();
         self.has_recent_activity |= has_recent_activity;
         self.entered_count += u32::from(self.collective.is_some_and(collective_log::has_entered));
-        let collectives = waits.iter().filter_map(|wait| find_collective(wait.arguments));
+        let collectives = waits.iter().filter_map(|wait| Some(find_collective(wait.arguments)?.0));
         self.next_collective = collectives.filter(|id| Some(*id) > self.collective).chain(self.next_collective).min();
     }
 
     fn end_round(self) -> RoundResult {
         let can_complete = self.collective.is_some_and(|id| self.entered_count >= id.group.member_count);
-        let may_continue = can_complete || (self.omission.is_none() && self.has_recent_activity);
+        let may_continue = self.has_recent_activity && (can_complete || self.omission.is_none());
         let Some(blocked_rank) = self.blocked_rank.filter(|_| !may_continue) else { return RoundResult::Restart };
-        match self.next_collective {
+        match self.next_collective.filter(|_| self.has_recent_activity) {
             None => RoundResult::Deadlock { omission: self.omission, blocked_rank },
             collective => RoundResult::NextRound(Self { collective, ..Self::new(self.origin) }),
         }
@@ -89,6 +94,10 @@ fn has_open_remote_rank(session: &Session) -> bool {
     })
 }
 
+fn get_long_timeout(session: &Session) -> Duration {
+    session.endpoint.get_job().checkpoint_timeout.max(MIN_PASSIVE_TIME)
+}
+
 /// One rank's part in the search.
 pub struct DeadlockSearch<'a> {
     session: &'a Session,
@@ -98,12 +107,14 @@ pub struct DeadlockSearch<'a> {
     /// The last sample at which a cross-site message was in transit.
     transit_time: Instant,
     needs_restart: bool,
+    wait_timer: WaitTimer,
 }
 
 impl<'a> DeadlockSearch<'a> {
     pub fn new(session: &'a Session) -> Self {
         let held_token = (session.rank == session.site_ranks.start).then(|| Token::new(session.rank));
-        Self { session, held_token, work_time: Instant::now(), transit_time: Instant::now(), needs_restart: true }
+        let (now, wait_timer) = (Instant::now(), WaitTimer::new(get_long_timeout(session)));
+        Self { session, held_token, work_time: now, transit_time: now, needs_restart: true, wait_timer }
     }
 
     pub fn wait_for_token(&mut self, deadline: Instant) {
@@ -118,7 +129,7 @@ impl<'a> DeadlockSearch<'a> {
     /// deadlock, at only one rank of the site.
     pub fn advance_search(&mut self, omission: Option<Omission>) -> Option<String> {
         let (endpoint, rank) = (&self.session.endpoint, self.session.rank);
-        let long_timeout = endpoint.get_job().checkpoint_timeout.max(MIN_PASSIVE_TIME);
+        let long_timeout = get_long_timeout(self.session);
         let short_timeout = endpoint.get_job().failure_timeout.clamp(MIN_PASSIVE_TIME, long_timeout);
         let activity = endpoint.get_call_tracker().sample_activity();
         let may_work = |wait: &Wait| wait.target.may_work && wait.target.collective.is_none();
@@ -130,7 +141,7 @@ impl<'a> DeadlockSearch<'a> {
         }
         let passive_time = activity.unchanged_time.unwrap_or_default().min(self.work_time.elapsed());
         // A remote rank whose exit has no report stays open for `failure_timeout`, which may be the longer one.
-        let has_expired = passive_time >= long_timeout;
+        let has_expired = self.wait_timer.sample_expiry(!activity.waits.is_empty());
         let idle_time = passive_time.saturating_sub(get_max_transfer_time()).min(self.transit_time.elapsed());
         if !has_expired && idle_time < short_timeout {
             self.needs_restart = true;
@@ -147,7 +158,7 @@ impl<'a> DeadlockSearch<'a> {
                     });
                     return Some(format!(
                         "deadlock after a failure: {evidence}each rank of the site that has not finalized has waited \
-                         for other ranks in one MPI call for {timeout:?}, such as rank {blocked_rank} in {function}"
+                         for other ranks for {timeout:?}, such as rank {blocked_rank} in {function}"
                     ));
                 }
                 RoundResult::NextRound(token) => token,

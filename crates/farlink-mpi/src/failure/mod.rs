@@ -11,3 +11,4 @@ pub mod native_creation;
 pub mod signal_handlers;
 mod stream_flush;
 pub mod transfer_time;
+mod wait_timer;

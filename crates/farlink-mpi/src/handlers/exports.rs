@@ -13,7 +13,7 @@ use super::fortran::{Binding, NativeBinding, Parameter};
 use super::point_to_point::{self, probe};
 use super::request::{self, completion};
 use super::topology::{self, cartesian, graph};
-use super::{datatype, environment, error_handler, group, lifecycle, shortcut};
+use super::{datatype, environment, error_handler, fortran_wait, group, lifecycle, shortcut};
 use crate::failure::{call_activity, checkpoint_deadline};
 use crate::loader::{Symbol, ToolHook, call_address};
 use crate::transfer::point_to_point::{BUFFERED, READY, STANDARD, SYNCHRONOUS};

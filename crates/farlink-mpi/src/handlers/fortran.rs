@@ -50,7 +50,7 @@ impl NativeBinding {
         Self(name, OnceLock::new())
     }
 
-    fn get_address(&self) -> usize {
+    pub(super) fn get_address(&self) -> usize {
         *self.1.get_or_init(|| {
             find_next_function(self.0).unwrap_or_else(|| {
                 farlink_config::print_diagnostic(&format!("the program called {:?}, which its MPI lacks", self.0));
@@ -62,13 +62,13 @@ impl NativeBinding {
 
 /// A pointer to `INTEGER`s.
 #[derive(Clone, Copy)]
-struct Integers(usize);
+pub(super) struct Integers(pub usize);
 
 impl Integers {
     /// # Safety
     ///
     /// The array must have an element at `index`.
-    unsafe fn read_at(self, index: usize) -> usize {
+    pub(super) unsafe fn read_at(self, index: usize) -> usize {
         // SAFETY: guaranteed by the caller.
         let value = unsafe {
             if has_wide_integers() {
@@ -83,7 +83,7 @@ impl Integers {
     /// # Safety
     ///
     /// The pointer must be writable, or null, as that of an omitted error argument is.
-    unsafe fn write_value(self, value: i32) {
+    pub(super) unsafe fn write_value(self, value: i32) {
         // SAFETY: guaranteed by the caller.
         let _ = unsafe {
             if has_wide_integers() { Slot::new(self.0).write(i64::from(value)) } else { Slot::new(self.0).write(value) }
@@ -95,21 +95,25 @@ static COMM_FROM_FORTRAN: Symbol = Symbol::new(c"PMPI_Comm_f2c");
 static TYPE_FROM_FORTRAN: Symbol = Symbol::new(c"PMPI_Type_f2c");
 static OP_FROM_FORTRAN: Symbol = Symbol::new(c"PMPI_Op_f2c");
 static INFO_FROM_FORTRAN: Symbol = Symbol::new(c"PMPI_Info_f2c");
-static REQUEST_TO_FORTRAN: Symbol = Symbol::new(c"PMPI_Request_c2f");
+pub(super) static REQUEST_TO_FORTRAN: Symbol = Symbol::new(c"PMPI_Request_c2f");
 
-fn convert_handle(symbol: &Symbol, handle: usize) -> usize {
+pub(super) fn convert_handle(symbol: &Symbol, handle: usize) -> usize {
     let address = symbol.find_address().expect("Open MPI exports its handle conversions");
     // SAFETY: each conversion takes one word and returns one.
     unsafe { std::mem::transmute::<usize, extern "C" fn(usize) -> usize>(address)(handle) }
 }
 
-/// `MPI_IN_PLACE` and `MPI_BOTTOM` are common blocks. An object outside the global scope has its own copies.
+/// Returns the addresses of the common block `name`. An object outside the global scope has its own copy.
+pub(super) fn list_common_blocks(name: &str) -> Vec<usize> {
+    list_manglings(name).iter().flat_map(|symbol| list_definitions(symbol)).collect()
+}
+
+/// `MPI_IN_PLACE` and `MPI_BOTTOM` are common blocks.
 fn convert_buffer(address: usize) -> usize {
     static SENTINELS: LazyLock<Vec<(usize, usize)>> = LazyLock::new(|| {
         let mut sentinels = Vec::new();
         for (name, value) in [("mpi_fortran_in_place", get_abi().in_place.to_word()), ("mpi_fortran_bottom", 0)] {
-            let symbols = list_manglings(name);
-            sentinels.extend(symbols.iter().flat_map(|symbol| list_definitions(symbol)).map(|block| (block, value)));
+            sentinels.extend(list_common_blocks(name).into_iter().map(|block| (block, value)));
         }
         sentinels
     });

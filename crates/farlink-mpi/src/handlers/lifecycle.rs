@@ -80,6 +80,10 @@ pub fn finalize_session(call: &Call) -> Result<()> {
     let is_library_finalized = result.is_ok() && HAS_LEFT_JOB.load(Ordering::Relaxed);
     leave_job();
     let code = FINALIZE_CODE.load(Ordering::Relaxed);
+    if is_library_finalized && code != 0 {
+        farlink_runtime::RunRecord::note_native_finalize();
+        session.endpoint.record_failed_call();
+    }
     if !is_library_finalized {
         // The site's other ranks may wait in their native finalize until this one ends its MPI session, or exits.
         finalize_in_background(&session.endpoint);

@@ -8,6 +8,7 @@ mod environment;
 mod error_handler;
 mod exports;
 mod fortran;
+mod fortran_wait;
 mod group;
 mod lifecycle;
 mod point_to_point;

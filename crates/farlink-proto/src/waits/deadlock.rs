@@ -43,6 +43,26 @@ impl BlockedRanks {
     }
 }
 
+/// The native collectives that the members of one group are in.
+#[derive(Default)]
+struct GroupCalls {
+    ranks: RankSet,
+    /// By sequence number.
+    call_ids: BTreeMap<u64, u32>,
+    has_mismatch: bool,
+}
+
+impl GroupCalls {
+    fn add_call(&mut self, call: &NativeCollective, ranks: &RankSet) {
+        self.ranks.insert_all(ranks);
+        self.has_mismatch |= *self.call_ids.entry(call.sequence_number).or_insert(call.call_id) != call.call_id;
+    }
+
+    fn may_work(&self, member_count: u32) -> bool {
+        !self.has_mismatch && self.ranks.count_ranks() >= member_count as usize
+    }
+}
+
 /// Every rank has been blocked for `duration`, with nothing in flight.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Deadlock {
@@ -58,19 +78,20 @@ impl Deadlock {
         let sets = || sites.iter().flat_map(|site| &site.blocked_ranks);
         let (start_time, end_time) = (sets().map(|set| set.start_time).max()?, sets().map(|set| set.end_time).min()?);
         let duration = Duration::from_secs(end_time.checked_sub(start_time)? / 1000);
-        let (mut ranks, mut collectives) = (RankSet::default(), BTreeMap::<_, RankSet>::new());
+        let (mut ranks, mut groups) = (RankSet::default(), BTreeMap::<_, GroupCalls>::new());
         for site in sites {
             for set in &site.blocked_ranks {
                 ranks.insert_all(&set.ranks);
                 for (collective, members) in &set.collectives {
-                    collectives.entry((site.site, *collective)).or_default().insert_all(members);
+                    let key = (site.site, collective.group_id, collective.member_count);
+                    groups.entry(key).or_default().add_call(collective, members);
                 }
             }
         }
         let is_deadlocked = duration >= min_duration
             && ranks.contains_all(&(0..job.get_world_size()).into())
             && sets().any(|set| set.has_unfinished_rank)
-            && collectives.iter().all(|((_, call), members)| members.count_ranks() < call.member_count as usize);
+            && groups.iter().all(|((_, _, member_count), calls)| !calls.may_work(*member_count));
         is_deadlocked.then(|| Self { duration, example: select_example(sites).cloned() })
     }
 }

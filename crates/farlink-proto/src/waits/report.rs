@@ -108,13 +108,18 @@ pub struct CallTotal {
     pub microseconds: u64,
 }
 
-/// A collective call of a site's own MPI library. It may work for any time while all members are in it.
+/// A collective call of a site's own MPI library. It may work for any time while all members are in it, or in
+/// other collectives of the group that do not contradict it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct NativeCollective {
     /// Equal at all members. Two groups with one id can only hide a deadlock.
     pub group_id: u64,
     /// The number of members.
     pub member_count: u32,
+    /// 1 for the group's first collective.
+    pub sequence_number: u64,
+    /// A hash of the function and the communicator. It is equal at all members whose calls match.
+    pub call_id: u32,
 }
 
 /// What a front end knows about its rank at one moment.

@@ -10,12 +10,17 @@
 /* This name of the C library bypasses the preloaded library, as a plugin with RTLD_DEEPBIND does. */
 extern int __sigaction(int, const struct sigaction *, struct sigaction *);
 
-static MPI_Comm site;
+static MPI_Comm site, duplicate;
 
 /* It takes longer than the test's checkpoint_timeout, and than the 5 s after which a deadlock ends the site. */
 static void work_slowly(void) { sleep(7); }
 
 static void save_on_signal(int signal_number) { work_slowly(), write_checkpoint(), _exit(1); }
+
+static void report_wait(int signal_number) {
+    static const char line[] = "the wait has outlasted checkpoint_timeout\n";
+    _exit(write(STDOUT_FILENO, line, sizeof line - 1) < 0 ? 1 : signal_number);
+}
 
 static void ignore_error(MPI_Comm *comm, int *code, ...) {}
 
@@ -25,6 +30,7 @@ int main(int argument_count, char **arguments) {
     start_test(IS_MODE("threads") ? MPI_THREAD_MULTIPLE : MPI_THREAD_SINGLE);
     MPI_Comm_set_errhandler(MPI_COMM_WORLD, MPI_ERRORS_RETURN);
     MPI_Comm_split(MPI_COMM_WORLD, rank / 2, 0, &site);
+    MPI_Comm_dup(site, &duplicate);
     if (rank != 3) MPI_Send(NULL, 0, MPI_INT, 3, 1, MPI_COMM_WORLD);
     for (int source = 0; rank == 3 && source < 3; source++) MPI_Recv(NULL, 0, MPI_INT, source, 1, MPI_COMM_WORLD, MPI_STATUS_IGNORE);
     while (rank == 2 && access("ocean.exited", F_OK) != 0) usleep(100000);
@@ -38,9 +44,33 @@ int main(int argument_count, char **arguments) {
     }
     if (IS_MODE("open-rank")) MPI_Recv(NULL, 0, MPI_INT, 1 - rank, 0, site, MPI_STATUS_IGNORE), CHECK(0);
     if (IS_MODE("mutual-poll")) {
-        int flag;
-        for (double end_time = MPI_Wtime() + 10; MPI_Wtime() < end_time; usleep(1000)) MPI_Iprobe(1 - rank, 0, site, &flag, MPI_STATUS_IGNORE);
-        write_checkpoint(), MPI_Barrier(site);
+        MPI_Request request;
+        MPI_Irecv(NULL, 0, MPI_INT, 1 - rank, 1, site, &request);
+        for (int flag = 0; !flag; usleep(1000)) rank == 0 ? MPI_Iprobe(1, 0, site, &flag, MPI_STATUS_IGNORE) : MPI_Test(&request, &flag, MPI_STATUS_IGNORE);
+        CHECK(0);
+    }
+    if (IS_MODE("mutual-handler")) {
+        MPI_Errhandler handler;
+        MPI_Comm_create_errhandler(ignore_error, &handler), MPI_Comm_set_errhandler(site, handler);
+        MPI_Recv(NULL, 0, MPI_INT, 1 - rank, 0, site, MPI_STATUS_IGNORE), CHECK(0);
+    }
+    if (IS_MODE("mismatch")) rank == 0 ? MPI_Barrier(site) : MPI_Bcast(&(int){0}, 1, MPI_INT, 0, duplicate), CHECK(0);
+    if (IS_MODE("file")) {
+        MPI_File file;
+        CHECK(MPI_File_open(site, "shared-checkpoint", MPI_MODE_CREATE | MPI_MODE_WRONLY, MPI_INFO_NULL, &file) == MPI_SUCCESS);
+        signal(SIGALRM, report_wait), alarm(15);
+        rank == 0 ? MPI_File_close(&file) : MPI_Recv(NULL, 0, MPI_INT, 0, 0, site, MPI_STATUS_IGNORE), CHECK(0);
+    }
+    if (IS_MODE("polled-transfers") || IS_MODE("work-between-polls")) {
+        /* Rank 1 polls throughout, and rank 0 makes no blocking call. */
+        MPI_Request request;
+        int flag = 0;
+        for (int step = 0; rank == 0 && IS_MODE("polled-transfers") && step < 80; step++, usleep(100000))
+            for (MPI_Isend(NULL, 0, MPI_INT, 1, 1, site, &request); request != MPI_REQUEST_NULL;) MPI_Test(&request, &flag, MPI_STATUS_IGNORE);
+        for (int step = 0; rank == 0 && IS_MODE("work-between-polls") && step < 2; step++)
+            MPI_Iprobe(1, 0, site, &flag, MPI_STATUS_IGNORE), work_slowly();
+        if (rank == 0) write_checkpoint(), MPI_Send(NULL, 0, MPI_INT, 1, 0, site);
+        while (rank == 1 && !flag) usleep(1000), MPI_Iprobe(0, 0, site, &flag, MPI_STATUS_IGNORE);
         return MPI_Finalize(), 0;
     }
     if (rank == 0) return MPI_Finalize(), 0;

@@ -7,8 +7,6 @@
 
 static void exit_with_line(const char *line, int status) { _exit(write(STDOUT_FILENO, line, strlen(line)) < 0 ? 1 : status); }
 
-static void report_crash(int signal_number) { exit_with_line("MPI_Comm_disconnect crashes\n", signal_number); }
-
 static void report_blocked_call(int signal_number) { exit_with_line("MPI_Comm_dup blocks\n", signal_number); }
 
 static int delete_count;
@@ -83,11 +81,7 @@ int main(int argument_count, char **arguments) {
         if (IS_MODE("free-unrelated")) count_deletions(parent);
         if (IS_MODE("free-parent") || IS_MODE("free-unrelated")) CHECK(MPI_Comm_free(&parent) == MPI_SUCCESS);
         if (IS_MODE("free-duplicate")) CHECK(MPI_Comm_free(&duplicate) == MPI_SUCCESS);
-        if (IS_MODE("disconnect-duplicate")) {
-            signal(SIGSEGV, report_crash);
-            MPI_Comm_disconnect(&duplicate);
-            signal(SIGSEGV, SIG_DFL);
-        }
+        if (IS_MODE("disconnect-duplicate")) CHECK(MPI_Comm_disconnect(&duplicate) == MPI_SUCCESS && duplicate == MPI_COMM_NULL);
         if (rank == 0 && !IS_MODE("omitted-non-blocking")) MPI_Barrier(site);
     }
     for (int step = 0; step < 100; step++) MPI_Barrier(site);
@@ -97,6 +91,11 @@ int main(int argument_count, char **arguments) {
             MPI_Comm_dup(MPI_COMM_SELF, &site_duplicate), MPI_Comm_free(&site_duplicate);
             if (delete_count == 1) puts("an unrelated free runs the delete callback"), fflush(stdout);
         }
+    }
+    if (IS_MODE("disconnect-later")) {
+        /* The native duplication ends during these barriers, and rank 1 omits the call. */
+        for (int step = 0; step < 200; step++) usleep(5000), MPI_Barrier(site);
+        if (rank == 0) CHECK(MPI_Comm_disconnect(&duplicate) == MPI_SUCCESS && duplicate == MPI_COMM_NULL);
     }
     if (IS_MODE("free-later")) {
         count_deletions(parent);

@@ -128,6 +128,7 @@ static int disturb_native_finalize(MPI_Comm comm, int key, void *value, void *st
     int is_finalized;
     MPI_Finalized(&is_finalized);
     if (!is_finalized) abort();
+    while (strcmp(variant, "late-kill") == 0 && access("atmosphere.exited", F_OK) != 0) usleep(10000);
     if (strcmp(variant, "slow") == 0) sleep(9);
     else raise(strcmp(variant, "pause") == 0 ? SIGSTOP : SIGKILL);
     return MPI_SUCCESS;

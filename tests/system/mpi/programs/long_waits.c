@@ -72,6 +72,19 @@ int main(int argument_count, char **arguments) {
         if (rank == 0) MPI_Probe(1, 0, MPI_COMM_WORLD, MPI_STATUS_IGNORE), MPI_Irecv(values, 1, block, 1, 0, MPI_COMM_WORLD, requests);
         else MPI_Ssend(values, 1, block, 0, 0, MPI_COMM_WORLD);
         MPI_Recv(NULL, 0, MPI_INT, 1 - rank, 0, site, MPI_STATUS_IGNORE);
+    } else if (rank < 2 && (IS_MODE("other-function") || IS_MODE("other-communicator"))) {
+        MPI_Comm duplicates[2];
+        MPI_Comm_dup(site, &duplicates[0]), MPI_Comm_dup(site, &duplicates[1]);
+        if (IS_MODE("other-communicator")) MPI_Barrier(duplicates[rank]);
+        else if (rank == 0) MPI_Barrier(site);
+        else MPI_Bcast(values, 1, MPI_INT, 0, site);
+        CHECK(0);
+    } else if (rank < 2 && IS_MODE("barrier")) {
+        /* The calls match, but a message is slow. */
+        MPI_Comm duplicate;
+        MPI_Comm_dup(site, &duplicate), MPI_Barrier(duplicate);
+        delays_write = rank == 0;
+        MPI_Barrier(duplicate);
     } else if (rank == 0 && IS_MODE("poll")) {
         MPI_Irecv(NULL, 0, MPI_INT, 2, 0, MPI_COMM_WORLD, requests);
         alarm(WAIT_SECONDS);

@@ -54,6 +54,11 @@ int main(int argument_count, char **arguments) {
         else CHECK(exchange_values(1, 3) != MPI_SUCCESS);
     }
     MPI_Barrier(site);
+    if (rank == 1 && IS_MODE("staged")) {
+        memset(values, 0, LENGTH);
+        CHECK(MPI_Recv(values, LENGTH, MPI_CHAR, 0, 0, MPI_COMM_WORLD, MPI_STATUS_IGNORE) == MPI_SUCCESS);
+        for (int index = 0; index < LENGTH; index++) CHECK(values[index] == 7);
+    }
     write_checkpoint();
     MPI_Barrier(site);
     return MPI_Finalize() != MPI_SUCCESS;

@@ -41,6 +41,7 @@ use self::exit_report::{ExitReporter, PendingStart};
 use self::launch_report::LaunchIdentity;
 use self::outcome::LaunchOutcome;
 use self::script_watch::ScriptWatch;
+use self::signals::SupervisorEnd;
 use self::supervisor::Supervisor;
 use super::attempt_lock::acquire_attempt_lock;
 use super::run_name::RunArgument;
@@ -53,7 +54,8 @@ Examples:
 
 Exit status: that of the program, or 128 plus the number of the signal that ended it; with -n, of the first to fail.
 A program that ends without joining the job, or without a successful finalize, has failed: status 0 becomes 1. Under a
-launcher, that exit waits for the checkpoints of the other ranks, for up to failure_timeout plus the grace period.
+launcher, that exit waits for the checkpoints of the other ranks, for up to failure_timeout plus the grace period,
+or up to checkpoint_timeout if MPI_Finalize has returned a failure.
 
 MPI_Init fails on purpose, with an error about farlink_preload_has_no_effect or MPIR_CVAR_REDUCE_SHORT_MSG_SIZE, if the
 program links its MPI statically or is set-user-ID, if a wrapper replaced LD_PRELOAD, or if the program opens an MPI
@@ -197,9 +199,14 @@ fn supervise_ranks(arguments: Arguments) -> anyhow::Result<(u8, Option<i32>)> {
         reporter.report_killed_ranks(&Vec::from_iter(killed_ranks), supervisor_id);
         launcher::delay_proxy_exit();
     };
+    let proxy_child = launcher::find_proxy_child().filter(|_| launch.has_launcher);
+    let handle_end = |end| match end {
+        SupervisorEnd::Kill => handle_kill(),
+        SupervisorEnd::Exit => proxy_child.into_iter().for_each(launcher::wake_proxy),
+    };
     supervisor
         .signals
-        .start_signal_observers(&handle_kill)
+        .start_signal_observers(&handle_end)
         .map_err(|error| add_limits(error, "start a process", THREAD_LIMITS))?;
     let markers = join_markers.iter().map(|(rank, marker)| (*rank, marker.to_path_buf())).collect();
     initialization::start_reporting(job.clone(), secret.clone(), site, markers)?;
@@ -288,8 +295,12 @@ fn supervise_ranks(arguments: Arguments) -> anyhow::Result<(u8, Option<i32>)> {
         if is_signal_lost {
             print_diagnostic("no relay answers the report that the program has got a signal, so the attempt fails");
         }
-        let exit_code = outcome.wait_for_exit_code(&job, &secret, site, launch.has_launcher);
-        Ok((exit_code.max(is_signal_lost.into()), fatal_signal))
+        let exit_code = outcome.wait_for_exit_code(&job, &secret, site, launch.has_launcher).max(is_signal_lost.into());
+        supervisor.handle_pending_signals()?;
+        if exit_code != 0 && proxy_child.is_some() && supervisor.has_any_signal {
+            supervisor.signals.detach_observer();
+        }
+        Ok((exit_code, fatal_signal))
     })
 }
 

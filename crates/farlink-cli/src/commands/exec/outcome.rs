@@ -100,9 +100,12 @@ impl LaunchOutcome {
         if select_exit_code(&watch.end) == code {
             return code;
         }
-        let timeout = (has_launcher && job.sites[site].ranks.len() > 1).then(|| {
-            job.failure_timeout + job.abort_signal.map_or(Duration::ZERO, |_| job.abort_grace_period) + SITE_END_SLACK
-        });
+        let site_end_timeout =
+            job.failure_timeout + job.abort_signal.map_or(Duration::ZERO, |_| job.abort_grace_period) + SITE_END_SLACK;
+        // After a failed finalize the site has not lost this rank, so the others have `checkpoint_timeout`.
+        let checkpoint_timeout = record.has_native_finalize.then_some(job.checkpoint_timeout);
+        let timeout = (has_launcher && job.sites[site].ranks.len() > 1)
+            .then(|| site_end_timeout.max(checkpoint_timeout.unwrap_or_default()));
         // Few of a large site's supervisors are the lowest at the time of their request.
         if watch.end.waiting_ranks.iter_ranks().all(|other| other >= rank) {
             let run = if record.stage == RunStage::Finalized { "an earlier run" } else { "its run" };
@@ -115,7 +118,7 @@ impl LaunchOutcome {
                 job.sites[site].name
             ));
         }
-        timeout.into_iter().for_each(|timeout| watch.wait_for_site(timeout));
+        timeout.into_iter().for_each(|timeout| watch.wait_for_site(timeout, site_end_timeout));
         select_exit_code(&watch.end)
     }
 }
@@ -137,7 +140,8 @@ impl SiteWatch<'_> {
         self.client.send_request(relay, Network::Lan, request).ok()?.site_end
     }
 
-    fn ask_all_relays(&mut self) {
+    /// Returns whether any relay has answered.
+    fn ask_all_relays(&mut self) -> bool {
         let watch = &*self;
         let answers: Vec<_> = thread::scope(|scope| {
             let start_request = |relay| thread::Builder::new().spawn_scoped(scope, move || watch.ask_relay(relay));
@@ -145,14 +149,15 @@ impl SiteWatch<'_> {
             requests.into_iter().filter_map(|request| request.join().expect("a request does not panic")).collect()
         });
         answers.iter().for_each(|answer| self.end.merge_answer(answer));
+        !answers.is_empty()
     }
 
-    /// Returns once every rank of the site has ended, or after `timeout`. Signals stay blocked: one that asks the other
-    /// ranks for a checkpoint must not make the launcher kill them.
-    fn wait_for_site(&mut self, timeout: Duration) {
+    /// Returns once every rank of the site has ended, after `timeout`, or once no relay has answered for `answer_timeout`.
+    /// Signals stay blocked: one that asks the other ranks for a checkpoint must not make the launcher kill them.
+    fn wait_for_site(&mut self, timeout: Duration, answer_timeout: Duration) {
         let site_ranks = RankSet::from(self.job.sites[self.site].ranks.clone());
         let interval = compute_initialization_report_interval(self.job, self.site);
-        let mut deadline = Instant::now() + timeout;
+        let (mut deadline, mut answer_time) = (Instant::now() + timeout, Instant::now());
         // The requests of a site's supervisors must not arrive together.
         let mut delay = interval.mul_f64(rand::random());
         while !self.end.waiting_ranks.contains_all(&site_ranks) && Instant::now() < deadline {
@@ -163,7 +168,11 @@ impl SiteWatch<'_> {
                 deadline = deadline.min(Instant::now() + 2 * REPORT_TIMEOUT);
             }
             thread::sleep(std::mem::replace(&mut delay, interval).min(deadline - Instant::now()));
-            self.ask_all_relays();
+            if self.ask_all_relays() {
+                answer_time = Instant::now();
+            } else if answer_time.elapsed() >= answer_timeout {
+                return;
+            }
         }
     }
 }

@@ -13,7 +13,7 @@ use super::orphans::{find_rank_process, is_unlocked};
 const POLL_INTERVAL: Duration = Duration::from_millis(500);
 
 /// A zombie is not running: a script need not reap its rank.
-fn is_running(pid: Pid) -> bool {
+pub fn is_running(pid: Pid) -> bool {
     std::fs::read_to_string(format!("/proc/{pid}/status")).is_ok_and(|text| !text.contains("\nState:\tZ"))
 }
 

@@ -21,6 +21,8 @@ use rustix::process::{self, Pid, Signal, WaitOptions};
 const FORWARD_DELAY: Duration = Duration::from_millis(500);
 /// A signal observer that does not answer within this time has been stopped alone, and is not asked again.
 const ANSWER_TIMEOUT: Duration = Duration::from_secs(5);
+/// The query that names no signal, and makes a signal observer outlive the supervisor's exit.
+const DETACH_QUERY: u8 = 0;
 /// The signals that stop a process by default, and that it can handle.
 pub const STOP_SIGNALS: [c_int; 3] = [SIGTSTP, SIGTTIN, SIGTTOU];
 
@@ -97,6 +99,12 @@ pub struct Delivery {
     pub scope: Scope,
 }
 
+/// How the supervisor has ended before a signal observer.
+pub enum SupervisorEnd {
+    Kill,
+    Exit,
+}
+
 /// The signals whose recipients are not known yet.
 #[derive(Default)]
 pub struct SignalQueue {
@@ -108,12 +116,22 @@ pub struct SignalQueue {
 
 impl SignalQueue {
     /// Call this with every signal blocked, before any thread starts, and after the ranks have started: a signal observer must not
-    /// get a signal that they miss. The first signal observer outlives a SIGKILL for the session, and then calls `handle_kill`.
-    pub fn start_signal_observers(&mut self, handle_kill: &dyn Fn()) -> io::Result<()> {
-        for (scope, handle_kill) in [(Scope::All, handle_kill), (Scope::Session, &|| ()), (Scope::Group, &|| ())] {
-            self.signal_observers.push((scope, SignalObserver::start_process(scope, handle_kill)?));
+    /// get a signal that they miss. The first signal observer outlives a SIGKILL for the session, or an exit after
+    /// `detach_observer`, and then calls `handle_end`.
+    pub fn start_signal_observers(&mut self, handle_end: &dyn Fn(SupervisorEnd)) -> io::Result<()> {
+        for (scope, handle_end) in [(Scope::All, handle_end), (Scope::Session, &|_| ()), (Scope::Group, &|_| ())] {
+            self.signal_observers.push((scope, SignalObserver::start_process(scope, handle_end)?));
         }
         Ok(())
+    }
+
+    /// Lets the first signal observer outlive this process, and ends the others.
+    pub fn detach_observer(&mut self) {
+        if let Some((_, mut signal_observer)) = self.signal_observers.drain(..).next()
+            && signal_observer.socket.write_all(&[DETACH_QUERY]).is_ok()
+        {
+            mem::forget(signal_observer);
+        }
     }
 
     pub fn add_signal(&mut self, signal: c_int) {
@@ -152,7 +170,7 @@ struct SignalObserver {
 }
 
 impl SignalObserver {
-    fn start_process(scope: Scope, handle_kill: &dyn Fn()) -> io::Result<Self> {
+    fn start_process(scope: Scope, handle_end: &dyn Fn(SupervisorEnd)) -> io::Result<Self> {
         let supervisor_pid = process::getpid();
         let (socket, child_socket) = UnixStream::pair()?;
         socket.set_read_timeout(Some(ANSWER_TIMEOUT))?;
@@ -172,11 +190,11 @@ impl SignalObserver {
                 rename_process(name_length);
                 // Until now, a sender could select this process by the supervisor's name.
                 while take_signal(&create_signal_set(None), Some(Duration::ZERO)).is_some() {}
-                let _ = answer_queries(child_socket);
+                let end = answer_queries(child_socket).map_or(SupervisorEnd::Kill, |()| SupervisorEnd::Exit);
                 while process::getppid() == Some(supervisor_pid) {
                     take_signal(&create_signal_set(Some(SIGCONT)), None);
                 }
-                let _ = panic::catch_unwind(AssertUnwindSafe(handle_kill));
+                let _ = panic::catch_unwind(AssertUnwindSafe(|| handle_end(end)));
                 // SAFETY: `_exit` runs none of the parent's destructors.
                 unsafe { libc::_exit(0) }
             }
@@ -216,10 +234,14 @@ impl Drop for SignalObserver {
     }
 }
 
+/// Returns `Ok` at `DETACH_QUERY`.
 fn answer_queries(mut socket: UnixStream) -> io::Result<()> {
     let mut query = [0];
     loop {
         socket.read_exact(&mut query)?;
+        if query == [DETACH_QUERY] {
+            return Ok(());
+        }
         let set = create_signal_set(Some(query[0].into()));
         let pending_count = std::iter::from_fn(|| take_signal(&set, Some(Duration::ZERO))).count();
         socket.write_all(&[u8::from(pending_count > 0)])?;

@@ -44,16 +44,23 @@ fn has_port_range() -> bool {
     })
 }
 
-/// Returns the host and port of MPICH's `mpiexec`. It sets no variable for a launch, but passes that to every proxy.
+fn read_process_file(pid: u32, name: &str) -> Option<String> {
+    Some(String::from_utf8_lossy(&fs::read(format!("/proc/{pid}/{name}")).ok()?).into_owned())
+}
+
+/// Returns the id of the ancestor that is a proxy of MPICH's `mpiexec`.
 ///
 /// The crate `sysinfo` would raise the limit on open files, which the program inherits.
-fn find_hydra_address() -> Option<String> {
-    let read_file = |pid: u32, name: &str| {
-        Some(String::from_utf8_lossy(&fs::read(format!("/proc/{pid}/{name}")).ok()?).into_owned())
+pub fn find_hydra_proxy() -> Option<u32> {
+    let find_parent = |pid: &u32| {
+        read_process_file(*pid, "status")?.lines().find_map(|line| line.strip_prefix("PPid:"))?.trim().parse().ok()
     };
-    let find_parent =
-        |pid: &u32| read_file(*pid, "status")?.lines().find_map(|line| line.strip_prefix("PPid:"))?.trim().parse().ok();
     let mut ancestors = std::iter::successors(Some(parent_id()), find_parent);
-    let proxy = ancestors.find(|pid| read_file(*pid, "comm").is_some_and(|name| name == "hydra_pmi_proxy\n"))?;
-    read_file(proxy, "cmdline")?.split('\0').skip_while(|word| *word != "--control-port").nth(1).map(str::to_owned)
+    ancestors.find(|pid| read_process_file(*pid, "comm").is_some_and(|name| name == "hydra_pmi_proxy\n"))
+}
+
+/// Returns the host and port of MPICH's `mpiexec`. It sets no variable for a launch, but passes that to every proxy.
+fn find_hydra_address() -> Option<String> {
+    let arguments = read_process_file(find_hydra_proxy()?, "cmdline")?;
+    arguments.split('\0').skip_while(|word| *word != "--control-port").nth(1).map(str::to_owned)
 }

@@ -45,6 +45,8 @@ pub struct Supervisor {
     last_delivery: Option<(Delivery, Vec<Pid>)>,
     /// The last signal for the children that may ask a program to end early.
     pub stop_signal: Option<i32>,
+    /// Whether a signal for the children has ever arrived.
+    pub has_any_signal: bool,
     /// What the launcher gave this process, and what its children get.
     inherited_mask: sigset_t,
     inherited_child_action: libc::sighandler_t,
@@ -65,6 +67,7 @@ impl Supervisor {
             signals: SignalQueue::default(),
             last_delivery: None,
             stop_signal: None,
+            has_any_signal: false,
             inherited_mask,
             inherited_child_action,
         }
@@ -95,8 +98,10 @@ impl Supervisor {
     /// Sleeps for `duration`, and returns whether a signal for the job has arrived. That signal is not forwarded.
     pub fn wait_for_signal(&mut self, duration: Duration) -> bool {
         thread::sleep(duration);
-        std::iter::from_fn(|| take_signal(&create_signal_set(None), Some(Duration::ZERO)))
-            .any(|information| self.is_for_ranks(&information))
+        let has_signal = std::iter::from_fn(|| take_signal(&create_signal_set(None), Some(Duration::ZERO)))
+            .any(|information| self.is_for_ranks(&information));
+        self.has_any_signal |= has_signal;
+        has_signal
     }
 
     /// Blocks until a child ends and returns its world rank, process id and status, or `None` if no child is left.
@@ -163,6 +168,7 @@ impl Supervisor {
         if !self.is_for_ranks(information) {
             return Ok(());
         }
+        self.has_any_signal = true;
         self.signals.add_signal(information.si_signo);
         self.stop_signal =
             Some(information.si_signo).filter(|signal| farlink_config::is_stop_signal(*signal)).or(self.stop_signal);

@@ -134,6 +134,9 @@ impl Operation for Duplication {
             Ok(context) => self.native_result.clone()?.map(|()| context),
             error => error,
         };
+        if context.is_err() && !matches!(self.native_result, Some(Err(_))) {
+            super::failed_duplications::FAILED_DUPLICATES.insert(self.handle, ());
+        }
         if self.native_result.is_none() {
             let native = std::mem::replace(&mut self.native, NativeOperation::new(crate::abi::get_abi().request_null));
             super::failed_duplications::add_duplication(native, [self.parent.handle, self.handle]);

@@ -5,9 +5,12 @@ use parking_lot::Mutex;
 use crate::abi::Comm;
 use crate::failure::checkpoint_deadline;
 use crate::objects::retention::Retained;
+use crate::state::handle_table::HandleTable;
 use crate::transfer::request::{NativeOperation, Operation};
 
 static DUPLICATIONS: Mutex<Vec<(NativeOperation, [Retained<Comm>; 2])>> = Mutex::new(Vec::new());
+/// The results of failed calls that the program has not freed. They are native communicators of one site's members.
+pub(super) static FAILED_DUPLICATES: HandleTable<Comm, ()> = HandleTable::new();
 
 /// Retains the parent and the duplicate in `handles` until `native` is known to have completed.
 pub(super) fn add_duplication(native: NativeOperation, handles: [Comm; 2]) {

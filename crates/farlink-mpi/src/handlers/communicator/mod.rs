@@ -14,7 +14,7 @@ use super::call::Call;
 use crate::abi::error::Result;
 use crate::abi::{Comm, GroupHandle, Slot, get_abi, native};
 use crate::failure::call_activity::track_disconnect;
-use crate::objects::communicator::{AnyCommunicator, Spanning, find_communicator, names, run_free};
+use crate::objects::communicator::{AnyCommunicator, Spanning, find_communicator, free_handle, names, run_free};
 use crate::objects::group::{self, Similarity};
 use crate::objects::retention::defer_free;
 use crate::transfer::{collective, request};
@@ -87,6 +87,10 @@ pub fn compare_communicators(
 
 /// Unlike `MPI_Comm_free`, it is collective, and waits for the communicator's operations.
 pub fn disconnect_communicator(call: &Call, handle: Slot<Comm>) -> Result<()> {
+    // The native call would wait for members that may omit it, and would use a handle whose creation may be pending.
+    if failed_duplications::FAILED_DUPLICATES.find_value(handle.read()?).is_some() {
+        return free_or_defer(handle, |comm| free_handle(comm).and_then(|()| handle.write(get_abi().comm_null)));
+    }
     if let Some(communicator) = find_communicator(handle.read()?) {
         call.set_error_target(communicator.handle);
         track_disconnect(communicator.handle, || {
@@ -98,9 +102,13 @@ pub fn disconnect_communicator(call: &Call, handle: Slot<Comm>) -> Result<()> {
 }
 
 pub fn free_communicator(call: &Call, handle: Slot<Comm>) -> Result<()> {
+    free_or_defer(handle, |comm| run_free(comm, || call.forward_natively().and_then(|()| handle.read())))
+}
+
+/// Calls `free`, unless a native duplication still uses the communicator.
+fn free_or_defer(handle: Slot<Comm>, free: impl FnOnce(Comm) -> Result<()>) -> Result<()> {
     failed_duplications::release_completed_duplications();
-    if handle.read()? != get_abi().comm_world && defer_free(handle.read()?) {
-        return handle.write(get_abi().comm_null);
-    }
-    run_free(handle.read()?, || call.forward_natively().and_then(|()| handle.read()))
+    let comm = handle.read()?;
+    failed_duplications::FAILED_DUPLICATES.remove(comm);
+    if comm != get_abi().comm_world && defer_free(comm) { handle.write(get_abi().comm_null) } else { free(comm) }
 }

@@ -132,6 +132,11 @@ impl Operation for StagedTransfer {
         self.transfer.request_cancellation();
     }
 
+    fn continue_from_copy(&mut self) -> bool {
+        self.is_complete = self.transfer.continue_from_copy();
+        self.is_complete
+    }
+
     fn find_long_send(&self) -> Option<LongSend> {
         self.transfer.find_long_send()
     }

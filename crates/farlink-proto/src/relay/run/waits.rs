@@ -236,7 +236,12 @@ mod tests {
             unmatched_messages: vec![message; if rank == CULPRIT { 100 } else { 0 }],
             unmatched_count: u64::from(rank == CULPRIT),
         };
-        let collective = is_in_barrier.then_some(NativeCollective { group_id: (rank / 128).into(), member_count: 128 });
+        let collective = is_in_barrier.then_some(NativeCollective {
+            group_id: (rank / 128).into(),
+            member_count: 128,
+            sequence_number: 1,
+            call_id: 0,
+        });
         ActivityReport {
             time: 100_000,
             passive_interval: Some(PassiveInterval { start_time: 70_000, is_finalizing: false, collective }),

@@ -1,0 +1,16 @@
+# Mismatched site-local collectives hid a deadlock
+
+**Found by** an independent, model-run test of campaigns and the operator's reports.
+
+**Symptom.** The ranks of a site waited in `MPI_Barrier` and `MPI_Allreduce`, or in barriers on two duplicates. `status` said `HEALTHY` after 60 s, with a `deadlock_timeout` of 10 s, in 7 of 7 runs.
+
+**Cause.** A report named only the members of a native collective, and a group counts as working while all its members are in one.
+
+**Fix.** A report also has the number of the collective in its group, and a hash of the function and the communicator. Two calls with one number and different hashes do not work. A communicator's id is a hash of its parent's
+id and of the number of constructors on that parent, so it needs no message. The results of `MPI_Comm_idup`, `MPI_Comm_create_group` and `MPI_Intercomm_create` have the id 0, and different roots are not compared.
+
+**Rejected, without a trial.** Requiring all members to be in the same call. One that has left a long `MPI_Win_fence` for the next barrier would then make the others look blocked.
+
+**Cost.** About 5 bytes in such a report, and a table entry for each communicator.
+
+**Tests.** `mismatched_site_local_collectives_are_a_deadlock`, and `long_native_barrier_on_a_duplicate_is_no_deadlock`.
