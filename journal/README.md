@@ -573,6 +573,7 @@ Bugs:
 
 - [`status` gave the previous run's success after a refused submission](bug-status-after-a-refused-submission.md)
 - [The documented replacement of a gateway ended a named run](bug-status-ignores-named-runs.md)
+- [`status` approved the replacement of a gateway without a test of its ranks](bug-status-healthy-without-a-test.md)
 - [Two runs proceeded under one name](bug-two-runs-under-one-name.md)
 - [A duplicate with other rank counts failed the waiting submission](bug-duplicate-with-other-rank-counts.md)
 - [`drain` and `check` approved a relay that could not carry the job's chunks](bug-route-test-uses-short-frames.md)

@@ -6,8 +6,9 @@ use std::thread::sleep;
 use std::time::{Duration, Instant};
 
 use farlink_net::MAX_HANDSHAKE_COUNT;
+use rustix::process::Signal;
 
-use crate::fixture::{Deployment, assert_contains, expect_output};
+use crate::fixture::{Deployment, assert_contains, expect_output, wait_until};
 use crate::ranks::{finalize_ranks, join_ranks};
 use crate::site_process::{RANK_COMMAND, create_command, join_with_script};
 
@@ -57,4 +58,20 @@ fn known_issue_silent_clients_delay_a_new_connection() {
     let _clients = Vec::from_iter((0..2 * MAX_HANDSHAKE_COUNT).map(|_| TcpStream::connect(address).unwrap()));
     deployment.get_status(0);
     assert!(start_time.elapsed() > Duration::from_secs(2));
+}
+
+/// Correct: both sites report the failure.
+#[test]
+fn known_issue_restarted_relays_of_a_site_forget_a_failed_run() {
+    let deployment = Deployment::new([1, 1], [1, 1]);
+    let mut relays = deployment.start_relays();
+    let ranks = join_ranks(&deployment);
+    ranks[0].abort_job(7);
+    deployment.wait_for_command_output(&["status", "--site", "atmosphere"], "FAILED: rank 0");
+    drop(ranks);
+    wait_until(|| deployment.get_status(1).runs.iter().all(|run| run.idle_time > DETECTION_TIME));
+    relays[0].stop_with_signal(Signal::KILL);
+    relays[0] = deployment.start_relay(0);
+    deployment.wait_for_command_output(&["status", "--site", "ocean"], "HEALTHY: idle");
+    assert_contains(&deployment.run_command(&["status", "--site", "atmosphere"], 1), "FAILED: rank 0");
 }

@@ -45,6 +45,8 @@ const STALL_THRESHOLD: Duration = Duration::from_secs(2);
 const SLOW_STALL_LENGTH: f64 = 32e3;
 /// The round trips that a new stream may need for its handshake and its first chunk.
 const STREAM_ROUND_TRIP_COUNT: u32 = 10;
+/// The ranks of a join, or of a replaced gateway, connect within the time of this many tests.
+const MAX_RETEST_COUNT: usize = 3;
 /// A rank that has joined can still be reported as waiting for this long, also after the end of a short run.
 const WAIT_REPORT_LAG: Duration = Duration::from_secs(1);
 
@@ -76,6 +78,9 @@ impl JobHealth {
             answers.iter().enumerate().map(|(relay, answer)| evaluator.evaluate_relay(relay, answer)).collect();
         let mut ranks = evaluator.evaluate_ranks();
         ranks.unrouted = evaluator.evaluate_routes(&ranks);
+        let mut covered_ranks = evaluator.table.collect_tested_ranks();
+        covered_ranks.insert_all(&ranks.finalizing);
+        let has_untested_ranks = ranks.phase == "running" && !covered_ranks.contains_all(&ranks.connected);
         let sites = (0..job.sites.len()).filter(|_| !matches!(ranks.phase, "joining" | "not started"));
         let totals = sites.filter_map(|site| evaluator.find_totals(site)).collect();
 
@@ -103,6 +108,7 @@ impl JobHealth {
             summary,
             findings,
             has_route_table,
+            has_untested_ranks,
             runs,
             ranks,
             relays,
@@ -111,6 +117,22 @@ impl JobHealth {
             named_runs: Vec::new(),
             waits,
         }
+    }
+
+    /// Calls `survey_health` again, with `true`, while its result is healthy only because no test has covered some ranks.
+    pub fn survey_all_ranks(mut survey_health: impl FnMut(bool) -> Self) -> Self {
+        let is_unproven = |health: &Self| health.condition == Condition::Healthy && health.has_untested_ranks;
+        let mut health = survey_health(false);
+        for _ in 0..MAX_RETEST_COUNT {
+            if is_unproven(&health) {
+                health = survey_health(true);
+            }
+        }
+        if is_unproven(&health) {
+            let message = "some ranks have connected only after each test of the routes began".to_owned();
+            health.add_finding(Finding { condition: Condition::Degraded, subject: Subject::Path, message });
+        }
+        health
     }
 
     /// Adds a finding that the relays' answers do not show.

@@ -130,6 +130,9 @@ pub struct JobHealth {
     pub runs: Vec<super::RunIdentity>,
     /// Whether every relay that is heard has reported a test of its routes.
     pub has_route_table: bool,
+    /// Whether a rank of a run in progress, named ones included, has connected only after the test of the routes began.
+    #[serde(skip)]
+    pub has_untested_ranks: bool,
     /// The ranks.
     pub ranks: RankHealth,
     /// The relays, in job file order.

@@ -305,3 +305,25 @@ fn corruption_that_a_faulty_peer_explains_excludes_no_relay() {
         assert_eq!(example.find_dependents().count_ranks(), expected, "{has_faulty_peer}, {blamed_relays:?}");
     }
 }
+
+/// To a new relay the run has just begun, and the ranks of its site may connect after the start of a test.
+#[test]
+fn run_is_healthy_only_after_a_test_of_all_connected_ranks() {
+    let create_young_run = |fault: Fault| {
+        let mut example = create_example(fault);
+        example.iter_statuses().for_each(|status| status.runs[0].age = Duration::ZERO);
+        example
+    };
+    let untested: Fault = |job| (0..2).for_each(|relay| job.rows[relay].passed_ranks = RankSet::default());
+    let lost: Fault = |job| {
+        job.rows[..2].iter_mut().for_each(|row| row.lost_ranks = std::mem::take(&mut row.passed_ranks));
+    };
+    let passed: Fault = |_| {};
+    for (retest, expected) in
+        [(passed, Condition::Healthy), (lost, Condition::Stalled), (untested, Condition::Degraded)]
+    {
+        let survey_health = |is_retest| create_young_run(if is_retest { retest } else { untested }).evaluate_health();
+        assert_eq!(survey_health(false).condition, Condition::Healthy);
+        assert_eq!(JobHealth::survey_all_ranks(survey_health).condition, expected);
+    }
+}

@@ -22,6 +22,8 @@ pub struct NamedRunHealth {
     /// The findings of that report, if the run is in progress or waits to join.
     #[serde(skip)]
     current_findings: Vec<Finding>,
+    #[serde(skip)]
+    has_untested_ranks: bool,
 }
 
 /// Returns the run names in `answers`, sorted by name. Of the rank counts of one name, those in use come first.
@@ -80,11 +82,18 @@ impl Surveyor {
         names.dedup_by(|later, earlier| later.name == earlier.name);
         let evaluate_run = |run: RunNameStatus| {
             let (surveyor, name) = (self.select_run(&run)?, run.name?);
-            let JobHealth { condition, summary, findings, ranks, .. } =
+            let JobHealth { condition, summary, findings, ranks, has_untested_ranks, .. } =
                 JobHealth::evaluate_answers(&surveyor.job, &surveyor.repeat_survey(answers));
             let is_current = (run.is_running || ranks.phase == "joining") && condition != Condition::Failed;
             let current_findings = if is_current { findings } else { Vec::new() };
-            Some(NamedRunHealth { name, rank_counts: run.rank_counts, condition, summary, current_findings })
+            Some(NamedRunHealth {
+                name,
+                rank_counts: run.rank_counts,
+                condition,
+                summary,
+                current_findings,
+                has_untested_ranks: has_untested_ranks && is_current,
+            })
         };
         names.into_iter().filter_map(evaluate_run).collect()
     }
@@ -111,6 +120,7 @@ impl JobHealth {
                 self.add_finding(Finding { condition: Condition::Degraded, subject: *subject, message });
             }
         }
+        self.has_untested_ranks |= named_runs.iter().any(|run| run.has_untested_ranks);
         self.named_runs = named_runs;
     }
 }

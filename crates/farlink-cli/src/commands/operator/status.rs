@@ -52,12 +52,16 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<ExitCode> {
     let file_surveyor = arguments.connection.create_surveyor()?;
     loop {
         let surveyor = file_surveyor.adopt_rank_counts();
-        let answers = if arguments.watch { surveyor.monitor_routes() } else { surveyor.test_routes() };
-        let named_runs = surveyor.evaluate_named_runs(&answers);
-        let unknown_run = find_unknown_run(&surveyor.job, &answers);
-        let mut health = JobHealth::evaluate_label(&surveyor.job, answers, arguments.label.as_ref());
-        unknown_run.into_iter().for_each(|finding| health.add_finding(finding));
-        health.add_named_runs(named_runs);
+        let mut health = JobHealth::survey_all_ranks(|is_retest| {
+            let answers =
+                if arguments.watch && !is_retest { surveyor.monitor_routes() } else { surveyor.test_routes() };
+            let named_runs = surveyor.evaluate_named_runs(&answers);
+            let unknown_run = find_unknown_run(&surveyor.job, &answers);
+            let mut health = JobHealth::evaluate_label(&surveyor.job, answers, arguments.label.as_ref());
+            unknown_run.into_iter().for_each(|finding| health.add_finding(finding));
+            health.add_named_runs(named_runs);
+            health
+        });
         super::totals::complete_totals(&surveyor, &mut health);
         let report = if arguments.json {
             serde_json::to_string(&health)?
