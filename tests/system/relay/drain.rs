@@ -15,7 +15,7 @@ use rustix::process::{Signal, kill_process};
 
 use crate::fixture::{Deployment, RelayProcess, TEST_TIMEOUT, assert_contains, expect_output, wait_until};
 use crate::ranks::{Rank, join_ranks};
-use crate::security::{create_tampering_filter, start_proxy};
+use crate::security::{create_tampering_filter, start_proxy, start_proxy_with_segment_size};
 
 fn create_sensor(name: &str, source: SensorSource) -> Sensor {
     let thresholds = Thresholds { clear: 75.0, warning: 85.0, critical: 95.0 };
@@ -201,7 +201,8 @@ fn path_that_damages_only_sealed_payloads_is_no_route_while_the_link_is_slow() {
     for (relay, remaining_count) in deployment.job.relays.iter_mut().zip(&remaining_counts) {
         let (link, mut change_ciphertext) = (link.clone(), create_tampering_filter(remaining_count.clone()));
         relay.wan_listen = Some(relay.wan_address.clone());
-        relay.wan_address = start_proxy(relay.wan_address.clone(), move |bytes| {
+        // One segment of the loopback interface would be long enough to be sealed.
+        relay.wan_address = start_proxy_with_segment_size(relay.wan_address.clone(), 1460, move |bytes| {
             let _guard = link.lock();
             std::thread::sleep(BYTE_DURATION * bytes.len() as u32);
             change_ciphertext(bytes);

@@ -2,7 +2,7 @@
 
 use std::fs;
 use std::io::{Read, Write};
-use std::net::{TcpListener, TcpStream};
+use std::net::{TcpListener, TcpStream, ToSocketAddrs};
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Mutex};
@@ -11,13 +11,25 @@ use std::time::{Duration, Instant};
 use farlink_codec::{ByteOrder, Layout};
 use farlink_config::{Address, BulkTransport};
 use farlink_net::MAX_HANDSHAKE_COUNT;
+use socket2::{Domain, SockRef, Socket, Type};
 
 use crate::fixture::{Deployment, TEST_TIMEOUT, assert_contains, expect_output, wait_until};
 use crate::ranks::{Rank, create_payload, join_ranks};
 
 /// Forwards connections to `target`. The bytes of each connection and direction pass through a clone of `filter`.
 pub fn start_proxy(target: Address, filter: impl FnMut(&mut [u8]) + Clone + Send + 'static) -> Address {
+    start_proxy_with_segment_size(target, 0, filter)
+}
+
+/// Like `start_proxy`, with a `TCP_MAXSEG` on both sides. A `segment_size` of 0 is the kernel's default.
+pub fn start_proxy_with_segment_size(
+    target: Address,
+    segment_size: u32,
+    filter: impl FnMut(&mut [u8]) + Clone + Send + 'static,
+) -> Address {
     let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    SockRef::from(&listener).set_tcp_mss(segment_size).unwrap();
+    let target = target.to_socket_addrs().unwrap().next().unwrap();
     let address = listener.local_addr().unwrap().into();
     let start_copy = move |mut source: TcpStream, mut destination: TcpStream| {
         let mut filter = filter.clone();
@@ -34,7 +46,9 @@ pub fn start_proxy(target: Address, filter: impl FnMut(&mut [u8]) + Clone + Send
     };
     std::thread::spawn(move || {
         for client in listener.incoming().flatten() {
-            let Ok(server) = TcpStream::connect(&target) else { continue };
+            let socket = Socket::new(Domain::for_address(target), Type::STREAM, None).unwrap();
+            socket.set_tcp_mss(segment_size).unwrap();
+            let Ok(server) = socket.connect(&target.into()).map(|()| TcpStream::from(socket)) else { continue };
             start_copy(client.try_clone().unwrap(), server.try_clone().unwrap());
             start_copy(server, client);
         }
