@@ -33,6 +33,7 @@ Bugs:
 - [A relay behind a slow gateway competed with its own queue](bug-slow-gateway-competes.md)
 - [A slow gateway can cost more than its share](bug-slow-gateway-costs-more.md)
 - [The startup overflowed the queue, and a drain then resent data](bug-startup-overflows-the-queue.md)
+- [A test of control latency under loss passed only with its seeds](bug-lossy-control-test-depends-on-its-seeds.md)
 - [A link that had recovered stayed slow](bug-slow-state-with-jitter.md)
 - [Small messages beside fields exceeded `max_rate`](bug-small-messages-exceed-max-rate.md)
 - [A node that loses large packets delays healthy nodes](bug-stalled-node-takes-the-grants.md)
@@ -131,7 +132,14 @@ Bugs:
 - [Valgrind reported a comparison in the failure detector](bug-valgrind-reports-none.md)
 - [A rank's own loss of its relays became a false verdict](bug-verdicts-after-own-outage.md)
 - [Ranks that waited in turn for a slow link were declared unreachable](bug-waiting-for-a-turn.md)
-- [Four ways in which a usable link ends a job](bug-false-link-failures.md)
+- [Four ways in which a usable link ended a job](bug-false-link-failures.md)
+- [A link that slowed and kept its buffer was declared cut](bug-long-queue-taken-for-a-cut.md)
+- [Short cuts beside paused relays added up to a payload stall](bug-paused-relay-takes-full-size-probes.md)
+- [A payload stall beside many named runs counted as a cut](bug-long-probes-in-a-payload-stall.md)
+- [Pairs did not find the only gateways that passed payload](bug-search-among-stalled-gateways.md)
+- [Tests of the segment size displaced the probes between two outages](bug-segment-tests-displace-probes.md)
+- [Rounded heard times could bring an error forward](bug-rounded-times-bring-an-error-forward.md)
+- [Payload stalls added up for a rank that was cut off during their gap](bug-stalls-add-up-across-a-missed-gap.md)
 
 ## Buffer budgets
 
@@ -547,6 +555,7 @@ Bugs:
 - [A relay's restart and exit depended on its statistics file](bug-relay-depends-on-statistics-file.md)
 - [A gateway replacement never completed at a site that cannot dial](bug-replacement-without-dialing.md)
 - [A gateway replacement without a drain ended a job](bug-replacement-without-drain.md)
+- [Two gateway replacements left ranks at a relay that the other site did not use](bug-replaced-relay-keeps-its-ranks.md)
 - [A supervised relay that crashed during a name server outage never returned](bug-restart-during-name-server-outage.md)
 - [A supervised restart loaded the next run's files](bug-restart-with-changed-files.md)
 - [A sensor script lost its exported Bash functions](bug-sensor-loses-exported-functions.md)

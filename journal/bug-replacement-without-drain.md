@@ -33,7 +33,4 @@ Without `--resume`, both processes then drained, and the other site kept the new
 **Tests.** The deployment cases `gateway_replacement_without_a_drain_at_a_site_that_cannot_dial`, `gateway_replacement_is_undone` and
 `gateway_replacement_is_undone_without_a_resume`.
 
-**Open.** A gateway that has its name in its own `/etc/hosts` never sees it move:
-`known_issue_replacement_without_a_drain_ends_a_job_if_the_old_gateway_keeps_its_name`. Which of two causes the error names depends on whether a probe
-happens to reach the new relay. A site that cannot dial never learns where the address leads:
-`known_issue_peer_that_cannot_dial_refuses_a_drained_relay_to_which_ranks_have_returned`.
+A gateway that has its name in its own `/etc/hosts`, and a peer that cannot dial, needed [two more fixes](bug-replaced-relay-keeps-its-ranks.md).

@@ -26,7 +26,7 @@ In the simulator, 512 + 1,536 direct ranks with 768 pauses and two silent ranks 
 The full size did not finish there within 400 s on a busy core, and has not run on separate machines since.
 
 **Cost and limits.** While the frames exceed their budget, a rank's time for a healthy neighbor of a late rank can be old, by up to a quarter of `failure_timeout`. That delays the count of a stall toward that neighbor. It
-can bring an error forward by as much, if a long outage follows while the oldest rank of its range is one that has already failed, or while no single relay hears of all ranks.
+[could bring an error forward](bug-rounded-times-bring-an-error-forward.md) by as much.
 With a short `failure_timeout` the four frames exceed the budget: at this size, below 5 minutes, and up to 1 Gbps at 30 s.
 A rank with over 1,024 peers still gets exact rank sets in each answer (`known_issue_statuses_to_ranks_with_many_peers_grow_with_fragmented_sets`).
 

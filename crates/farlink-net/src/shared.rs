@@ -35,7 +35,7 @@ pub(crate) struct Target {
     pub network: Network,
     pub lane: Lane,
     pub protocol: Protocol,
-    pub has_small_segments: bool,
+    pub max_segment_size: Option<u32>,
 }
 
 #[derive(Clone, Copy)]
@@ -114,18 +114,19 @@ impl<E: Engine> State<E> {
             Action::Connect { connection, relay, network, lane, uses_udp, has_small_segments } => {
                 let protocol = if uses_udp { Protocol::Quic } else { Protocol::Tls };
                 let name = get_relay_address(job, relay, network).clone();
-                self.start_dial(connection, Target { name, network, lane, protocol, has_small_segments });
+                let max_segment_size = has_small_segments.then_some(farlink_proto::SMALL_SEGMENT_SIZE);
+                self.start_dial(connection, Target { name, network, lane, protocol, max_segment_size });
             }
-            Action::ConnectProbe { connection, relay, network, has_small_segments } => {
+            Action::ConnectProbe { connection, relay, network, max_segment_size } => {
                 let (name, lane, protocol) =
                     (get_relay_address(job, relay, network).clone(), Lane::Control, Protocol::Probe);
-                self.start_dial(connection, Target { name, network, lane, protocol, has_small_segments });
+                self.start_dial(connection, Target { name, network, lane, protocol, max_segment_size });
             }
             Action::ConnectForwarder { connection, relay, lane } => {
                 self.assignment.assign_worker(connection, Network::Lan, None);
                 self.send_command(connection, Command::ConnectForwarder(connection, job.relays[relay].site, lane));
             }
-            Action::SuspectPath { .. } => {}
+            Action::SuspectPath { .. } | Action::ReportOutage { .. } => {}
             Action::Classify { connection, lane } => self.send_command(connection, Command::Classify(connection, lane)),
             Action::Wake(connection) => {
                 let slot = self.assignment.get_slot(connection);

@@ -128,8 +128,8 @@ pub fn limit_segment_size(socket: &Socket) {
 }
 
 fn connect_socket(socket: Socket, address: SocketAddr, target: &Target) -> io::Result<TcpStream> {
-    if target.has_small_segments {
-        limit_segment_size(&socket);
+    if let Some(segment_size) = target.max_segment_size {
+        let _ = socket.set_tcp_mss(segment_size);
     }
     // A dialer's ephemeral port may be the port of a relay that is about to restart on this host.
     socket.set_reuse_address(true)?;

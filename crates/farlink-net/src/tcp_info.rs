@@ -8,11 +8,12 @@ use farlink_proto::{CongestionControl, TcpSample, TransportSample};
 use mio::net::TcpStream;
 use socket2::SockRef;
 
-/// Byte offsets into `struct tcp_info` of `linux/tcp.h`. The C library's declaration ends before the last five.
+/// Byte offsets into `struct tcp_info` of `linux/tcp.h`. The C library's declaration ends before the last six.
 const OPTIONS_OFFSET: usize = 5;
 const SEND_MSS_OFFSET: usize = 16;
 const CONGESTION_WINDOW_OFFSET: usize = 80;
 const RETRANSMISSION_COUNT_OFFSET: usize = 100;
+const ACKNOWLEDGED_BYTES_OFFSET: usize = 120;
 const UNSENT_BYTES_OFFSET: usize = 144;
 const DATA_SEGMENT_COUNT_OFFSET: usize = 156;
 const DELIVERY_RATE_OFFSET: usize = 160;
@@ -52,6 +53,7 @@ pub(crate) fn sample_stream(stream: &TcpStream) -> Option<TransportSample> {
     let read_long_field =
         |offset: usize| u64::from_ne_bytes(*info[offset..].first_chunk().expect("the field is in range"));
     let tcp = TcpSample {
+        acknowledged_bytes: read_long_field(ACKNOWLEDGED_BYTES_OFFSET),
         has_unsent_bytes: read_field(UNSENT_BYTES_OFFSET) > 0,
         buffer_wait: Duration::from_micros(read_long_field(BUFFER_WAIT_OFFSET)),
         delivery_rate: read_long_field(DELIVERY_RATE_OFFSET),
@@ -91,5 +93,6 @@ mod tests {
         while stream.write(&[0; 1 << 16]).is_ok() {}
         let tcp = sample_stream(&stream).unwrap().tcp.unwrap();
         assert!(tcp.has_unsent_bytes && tcp.delivery_rate > 0, "{tcp:?}");
+        assert!((2..1 << 24).contains(&tcp.acknowledged_bytes), "{tcp:?}");
     }
 }

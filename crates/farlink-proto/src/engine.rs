@@ -80,14 +80,22 @@ pub enum Action {
         relay: usize,
         /// The address to dial.
         network: Network,
-        /// As for `Connect`.
-        has_small_segments: bool,
+        /// The `TCP_MAXSEG` of both directions, if it is to be less than the path's.
+        max_segment_size: Option<u32>,
     },
     /// Traffic through a connection to the LAN address of `relay` may have stalled. A
     /// [`SegmentLimiter`](crate::SegmentLimiter) tests the path, and a driver ignores this.
     SuspectPath {
         /// Index into `Job::relays`.
         relay: usize,
+    },
+    /// The link to `relay` has gone down, or is up again. While it is down, a lost connection is no reason for a
+    /// [`SegmentLimiter`](crate::SegmentLimiter) to test the path. A driver ignores this.
+    ReportOutage {
+        /// Index into `Job::relays`.
+        relay: usize,
+        /// Whether the outage has begun or ended.
+        is_down: bool,
     },
     /// The lane of an accepted connection is now known.
     Classify {

@@ -13,6 +13,11 @@ use crate::{RankSet, Time};
 pub(crate) struct RankAges(Vec<(u32, Option<u64>)>);
 
 impl RankAges {
+    /// Returns whether every rank has an age, which it lacks at a relay that has restarted since it was last heard.
+    pub fn is_complete(&self) -> bool {
+        !self.0.is_empty() && self.0.iter().all(|(_, age)| age.is_some())
+    }
+
     /// Iterates over the ranges that have an age, each with its time.
     pub fn iter_times(&self, now: Time) -> impl Iterator<Item = (Range<u32>, Time)> + '_ {
         let mut end = 0u32;

@@ -26,6 +26,9 @@ const MAX_COMPACT_RANGE_COUNT: usize = 16;
 const MAX_INLINE_TIME_COUNT: usize = 2 * MAX_COMPACT_RANGE_COUNT;
 /// A summary of heard times has at most this many entries for each site.
 const SUMMARY_TIME_COUNT: usize = 4;
+/// Whatever it costs, a rank gets exact times this often in a `failure_timeout`. They tell the silent ranks from the others
+/// that share their lower bound.
+pub(crate) const MIN_EXACT_FRAME_COUNT: u32 = 4;
 /// The typical length of an entry of heard times on the wire.
 const TIME_ENTRY_LENGTH: usize = 4;
 /// The ranks with the same first relay have at most this many different second relays.

@@ -18,6 +18,8 @@ pub struct TransportSample {
 /// The limits of a TCP connection.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct TcpSample {
+    /// The bytes that the other end's kernel has acknowledged since the connection started.
+    pub acknowledged_bytes: u64,
     /// The congestion window in bytes.
     pub congestion_window: u64,
     /// Whether the handshake has negotiated window scaling. Without it, at most 64 KiB are in flight.

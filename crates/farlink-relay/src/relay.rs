@@ -183,6 +183,7 @@ impl Relay {
         let reasons = alarms.chain(health.host_name_reason.clone()).chain(health.stop_reason.clone()).collect();
         let annotations = health.sensors.iter().map(|sensor| sensor.format_annotation(Instant::now())).collect();
         self.driver.with_engine(|inner, now| {
+            inner.engine.set_name_lost(health.host_name_reason.is_some());
             inner.engine.set_drain_reasons(now, reasons);
             inner.engine.set_annotations(annotations);
         });

@@ -807,6 +807,31 @@ fn receiver_leaves_two_relays_that_pass_it_no_payload() {
     });
 }
 
+/// One of the 16 routes of each pair works.
+#[test]
+fn pairs_find_the_only_gateways_whose_lans_pass_payload() {
+    run_in_namespace(|| {
+        let deployment =
+            Deployment::start_with_relay_count(&[2, 2], 4, |job| job.failure_timeout = Duration::from_secs(4));
+        let endpoints = deployment.join_ranks();
+        let ports = [0, 1, 2, 4, 5, 7].map(|relay| deployment.job.relays[relay].lan_address.get_port().to_string());
+        let ports = ports.join(", ");
+        let format_rule = |direction| format!("tcp {direction} {{ {ports} }} meta length gt 900 drop");
+        set_input_rule(&["sport", "dport"].map(format_rule).join("\n"));
+        let payload = create_payload(0, 300_000);
+        let start_transfer = |source: u32| {
+            let destination = (source + 2) % 4;
+            post_send(&endpoints[source as usize], destination, 0, payload.clone());
+            (&endpoints[destination as usize], post_receive(&endpoints[destination as usize], source, 0))
+        };
+        for _ in 0..30 {
+            for (receiver, receive) in [0, 1, 2, 3].map(start_transfer) {
+                assert!(wait_payload(receiver, &receive) == payload);
+            }
+        }
+    });
+}
+
 /// Rank 3 is at the other site. The rule applies to both ports of each relay.
 #[test]
 fn every_connection_survives_a_black_hole_in_either_direction() {

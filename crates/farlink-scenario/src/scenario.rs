@@ -144,6 +144,9 @@ pub struct Link {
     /// The capacity of the bottleneck queue, as a time at `rate`.
     #[serde(with = "humantime_serde")]
     pub queue: Duration,
+    /// Whether that queue keeps its bytes while a fault lowers the rate, as a router's buffer does. Otherwise it keeps its time.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub fixed_queue_size: bool,
     /// The largest packet in bytes.
     pub mtu: u32,
     /// The probability that a packet is lost.
@@ -301,6 +304,14 @@ impl Scenario {
 }
 
 impl Link {
+    /// Returns the capacity of the bottleneck queue, as a time at the present rate of `bits_per_second`.
+    pub fn compute_queue_duration(&self, bits_per_second: u64) -> Duration {
+        match self.fixed_queue_size {
+            true => self.queue.mul_f64(self.rate.get_bits_per_second() as f64 / bits_per_second as f64),
+            false => self.queue,
+        }
+    }
+
     /// Returns the shortest time for `byte_count` bytes: with packet headers at the link rate, plus the one-way delay.
     pub fn compute_floor(&self, byte_count: u64) -> Duration {
         let packet_count = byte_count.div_ceil(self.get_segment_size().into());
@@ -377,6 +388,7 @@ impl Default for Link {
             rate: BitRate::from_bits_per_second(10_000_000_000),
             round_trip: Duration::from_millis(45),
             queue: Duration::from_millis(45),
+            fixed_queue_size: false,
             mtu: 9000,
             loss: 0.0,
             jitter: Duration::ZERO,

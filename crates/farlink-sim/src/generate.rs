@@ -163,6 +163,7 @@ impl Generator {
             rate,
             round_trip: Duration::from_millis(self.choose(&[10, 45, 45, 45, 100])),
             queue: Duration::from_millis(self.choose(&[20, 45, 100])),
+            fixed_queue_size: false,
             mtu: self.choose(&[1500, 9000, 9000]),
             loss: self.choose(&[0.0, 0.0, 0.0, 0.001]),
             jitter: Duration::from_millis(self.choose(&[0, 0, 0, 2])),

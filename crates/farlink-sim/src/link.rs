@@ -2,7 +2,6 @@
 
 use std::time::Duration;
 
-use farlink_proto::SMALL_SEGMENT_SIZE;
 use farlink_scenario::{Fault, Link, LinkEffect, LinkScope, PACKET_OVERHEAD_BYTES, Scenario, compute_available_rate};
 use rand::Rng;
 use rustc_hash::{FxHashMap, FxHashSet};
@@ -225,8 +224,8 @@ impl Links {
         self.find_path(source, destination).map_or_else(Middlebox::default, |path| path.middlebox)
     }
 
-    pub fn get_segment_size(&self, has_small_segments: bool) -> usize {
-        let limit = if has_small_segments { SMALL_SEGMENT_SIZE - TIMESTAMP_OPTION_LENGTH } else { u32::MAX };
+    pub fn get_segment_size(&self, max_segment_size: Option<u32>) -> usize {
+        let limit = max_segment_size.map_or(u32::MAX, |size| size - TIMESTAMP_OPTION_LENGTH);
         self.settings.get_segment_size().min(limit) as usize
     }
 
@@ -270,7 +269,9 @@ impl Links {
                 ..Transmission::default()
             };
         };
-        let is_queue_full = path.iter_queues().any(|(index, _)| self.queue_ends[index] > now + self.settings.queue);
+        let link = &self.site_links[path.queue_index];
+        let is_queue_full =
+            path.iter_queues().any(|(index, rate)| self.queue_ends[index] > now + link.compute_queue_duration(rate));
         let is_blocked = path.is_cut || (uses_udp && path.middlebox.drops_udp);
         if is_blocked || is_queue_full || packet_size > path.max_packet_size as usize {
             return total_loss;

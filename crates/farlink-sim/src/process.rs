@@ -250,7 +250,8 @@ impl<E: Engine> Process<E> {
                     self.engine.handle_closed(self.read_clock(environment), connection, CloseReason::NoCarrier);
                 }
                 Action::Connect { connection, relay, lane, has_small_segments, uses_udp, .. } => {
-                    let kind = SocketKind { lane, is_probe: false, has_small_segments, uses_udp };
+                    let max_segment_size = has_small_segments.then_some(farlink_proto::SMALL_SEGMENT_SIZE);
+                    let kind = SocketKind { lane, is_probe: false, max_segment_size, uses_udp };
                     let socket =
                         environment.transport.open_socket(environment.now, self.host, Host::Relay(relay), kind);
                     debug!("{:.4?} {:?} {socket:?} dials relay {relay} for {lane:?}", environment.now, self.host);
@@ -268,8 +269,8 @@ impl<E: Engine> Process<E> {
                     environment.forwarder_requests.push(rank);
                     self.add_connection(connection, socket, None);
                 }
-                Action::ConnectProbe { connection, relay, has_small_segments, .. } => {
-                    let kind = SocketKind { lane: Lane::Control, is_probe: true, has_small_segments, uses_udp: false };
+                Action::ConnectProbe { connection, relay, max_segment_size, .. } => {
+                    let kind = SocketKind { lane: Lane::Control, is_probe: true, max_segment_size, uses_udp: false };
                     let socket =
                         environment.transport.open_socket(environment.now, self.host, Host::Relay(relay), kind);
                     debug!("{:.4?} {:?} {socket:?} probes relay {relay}", environment.now, self.host);
@@ -289,7 +290,7 @@ impl<E: Engine> Process<E> {
                     self.write_frames(environment, id);
                 }
                 Action::Close(id) => self.close_connection(environment, id),
-                Action::Classify { .. } | Action::SuspectPath { .. } => {}
+                Action::Classify { .. } | Action::SuspectPath { .. } | Action::ReportOutage { .. } => {}
             }
         }
         let Some(timeout) = self.engine.poll_timeout() else { return };

@@ -45,14 +45,14 @@ pub struct SocketKind {
     pub lane: Lane,
     /// Whether it carries a probe, and so has no TLS handshake.
     pub is_probe: bool,
-    pub has_small_segments: bool,
+    pub max_segment_size: Option<u32>,
     /// Whether it is a QUIC connection, which has no congestion window and repairs each loss in a round trip.
     pub uses_udp: bool,
 }
 
 impl SocketKind {
     pub fn create_tcp(lane: Lane) -> Self {
-        Self { lane, is_probe: false, has_small_segments: false, uses_udp: false }
+        Self { lane, is_probe: false, max_segment_size: None, uses_udp: false }
     }
 }
 
@@ -145,7 +145,7 @@ impl Socket {
     /// Returns whether a black hole is the reason for its small segments. Probes and supervisors always have those.
     pub fn is_limited_by_fallback(&self) -> bool {
         let has_supervisor = [self.host, self.peer_host].iter().any(|host| matches!(host, Host::Supervisor(_)));
-        self.kind.has_small_segments && !self.kind.is_probe && !has_supervisor
+        self.kind.max_segment_size.is_some() && !self.kind.is_probe && !has_supervisor
     }
 
     pub fn is_writable(&self) -> bool {

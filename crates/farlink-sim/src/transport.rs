@@ -151,7 +151,7 @@ impl Transport {
 
     fn add_socket(&mut self, id: SocketId, host: Host, peer_host: Host, kind: SocketKind) {
         let is_wide_area = self.links.is_in_scope(LinkScope::All, host, peer_host);
-        let segment_size = self.links.get_segment_size(kind.has_small_segments);
+        let segment_size = self.links.get_segment_size(kind.max_segment_size);
         let window = match (kind.uses_udp, is_wide_area) {
             (true, _) => UDP_WINDOW,
             (false, true) => INITIAL_WINDOW_SEGMENTS * segment_size,
@@ -226,6 +226,7 @@ impl Transport {
         let socket = self.sockets[id.0].as_mut()?;
         socket.apply_acknowledgments(now);
         let tcp = (!socket.kind.uses_udp).then_some(TcpSample {
+            acknowledged_bytes: socket.unacknowledged.front().map_or(socket.sent_offset, |segment| segment.offset),
             congestion_window: socket.window as u64,
             has_window_scaling: socket.max_window > MAX_UNSCALED_WINDOW,
             has_unsent_bytes: socket.sent_offset < socket.written_offset,
@@ -440,7 +441,7 @@ impl Transport {
         let mut ends = [socket, socket.get_peer()].into_iter().filter_map(|id| self.sockets[id.0].as_ref());
         let uses_udp = ends.any(|end| end.kind.uses_udp);
         let mut sender = self.sockets[socket.get_peer().0].as_mut();
-        let segment_size = sender.as_ref().map_or(self.links.get_segment_size(false), |sender| sender.segment_size);
+        let segment_size = sender.as_ref().map_or(self.links.get_segment_size(None), |sender| sender.segment_size);
         let (packet_count, flow_rate) =
             (length.div_ceil(segment_size).max(1), self.links.get_middlebox(source, destination).flow_rate);
         let Transmission { arrival_time: arrival, lost_packet_count, repair_duration } = match sender

@@ -98,3 +98,33 @@ fn idle_ranks_do_not_slow_the_small_messages_of_one_pair_on_a_slow_link() {
     assert!(alone_duration < Duration::from_millis(2100), "{alone_duration:?}");
     assert!(shared_duration < Duration::from_millis(3080), "{shared_duration:?} against {alone_duration:?}");
 }
+
+/// Returns a scenario whose link drops from 400 to 1 Mbps in an exchange, and keeps its buffer of 2.25 MB, which then holds 18 s.
+fn create_long_queue_scenario(expected: &str, scope_keys: &str, other_faults: &str) -> String {
+    format!(
+        r#"failure_timeout = "10s"
+        expect = "{expected}"
+        compression = false
+        site = [{{ name = "ocean", ranks = 1, relays = 2 }}, {{ name = "atmosphere", ranks = 1, relays = 2 }}]
+        link = {{ rate = "400 Mbps", mtu = 1500, fixed_queue_size = true }}
+        workload = {{ exchanges = 2, bytes = "150 MB", pairs = 1, control_messages = 20 }}
+        fault = [
+            {{ action = "slow", rate = "1 Mbps", exchange = 1, at = "2s", duration = "60s" {scope_keys} }},
+            {other_faults}
+        ]"#
+    )
+}
+
+#[test]
+fn job_survives_a_queue_that_outlasts_the_timeout() {
+    for scope_keys in ["", r#", from = "ocean", to = "atmosphere""#] {
+        run_seeds(4, |seed| _ = simulate_text(seed, &create_long_queue_scenario("survives", scope_keys, "")));
+    }
+}
+
+/// The queue has just drained when the link is cut.
+#[test]
+fn cut_after_a_long_queue_is_an_error_in_time() {
+    let cut = r#"{ action = "cut", exchange = 1, at = "30s" },"#;
+    run_seeds(4, |seed| _ = simulate_text(seed, &create_long_queue_scenario("fails", "", cut)));
+}

@@ -149,11 +149,11 @@ fn known_issue_stalls_of_many_pairs_add_up_across_a_gap_of_one_second() {
     expect_early_error(&create_two_stalls(1), "no fault justifies");
 }
 
-/// Node 1 is cut off for the whole gap of 6 s. Correct: each fault only delays. About one seed in 30 has the error.
+/// Node 1 is cut off for the whole gap of 6 s. In one seed of 30, the gap's last full-size probe follows its last
+/// acknowledgment.
 #[test]
-fn known_issue_stalls_add_up_for_a_rank_that_is_cut_off_during_their_gap() {
-    expect_early_error(
-        r#"failure_timeout = "10s"
+fn stalls_do_not_add_up_for_a_rank_that_is_cut_off_during_their_gap() {
+    let text = r#"failure_timeout = "10s"
         expect = "survives"
         site = [{ name = "ocean", ranks = 4, ranks_per_node = 1, relays = 2 }, { name = "atmosphere", ranks = 4, relays = 2 }]
         link = { rate = "10 Mbps", round_trip = "45ms" }
@@ -161,7 +161,50 @@ fn known_issue_stalls_add_up_for_a_rank_that_is_cut_off_during_their_gap() {
         fault = [
             { action = "drop_large_packets", max_packet_size = 1000, at = "1s", duration = "19s 990ms", repeat = 2, period = "26s" },
             { action = "cut_lan", node = 1, at = "20s", duration = "6s 900ms" },
-        ]"#,
-        "expected the job to survive",
-    );
+        ]"#;
+    run_seeds(90, |seed| _ = simulate_text(seed, text));
+}
+
+/// The reports on these runs make a probe's messages longer than the packets that pass.
+#[test]
+fn payload_stall_beside_many_named_runs_only_delays() {
+    let format_run =
+        |index| format!("{{ name = 'run-{index}', ranks = [1, 1], messages = 300, length = '8 KiB', window = 1 }},");
+    for max_packet_size in [1000, 576] {
+        let text = format!(
+            r#"failure_timeout = "10s"
+            expect = "survives"
+            site = [{{ name = "ocean", ranks = 1 }}, {{ name = "atmosphere", ranks = 1 }}]
+            link = {{ rate = "50 Mbps" }}
+            operations = {{ messages = 100, duration = "25s", max_length = "4 KiB" }}
+            fault = [{{ action = "drop_large_packets", max_packet_size = {max_packet_size}, at = "4s", duration = "17s" }}]
+            neighbor = [{}]"#,
+            String::from_iter((0..28).map(format_run))
+        );
+        run_seeds(4, |seed| _ = simulate_text(seed, &text));
+    }
+}
+
+/// The kernel of a paused relay completes the handshake of a full-size probe, which then gets no answer.
+#[test]
+fn short_cuts_beside_paused_relays_do_not_add_up_to_a_payload_stall() {
+    for relay_count in [2, 4] {
+        let format_pauses = |index| {
+            ["ocean", "atmosphere"]
+                .map(|site| format!("{{ action = 'pause', relay = '{site}-{index}', at = '1s', duration = '100s' }},"))
+        };
+        let text = format!(
+            r#"failure_timeout = "3s"
+            expect = "survives"
+            site = [
+                {{ name = "ocean", ranks = 1, relays = {relay_count} }},
+                {{ name = "atmosphere", ranks = 1, relays = {relay_count} }},
+            ]
+            link = {{ rate = "50 Mbps" }}
+            operations = {{ messages = 10, duration = "95s", max_length = "64 B" }}
+            fault = [{} {{ action = "cut", at = "5s", duration = "2s", repeat = 30, period = "2.9s" }}]"#,
+            String::from_iter((1..relay_count).flat_map(format_pauses))
+        );
+        run_seeds(40, |seed| _ = simulate_text(seed, &text));
+    }
 }

@@ -222,6 +222,16 @@ test_gateway_replacement_without_a_drain_at_a_site_that_cannot_dial() {
   finish_replaced_job
 }
 
+# The old relay never sees its name move, so it does not drain.
+test_gateway_replacement_without_a_drain_if_the_old_gateway_keeps_its_name() {
+  create_job_that_cannot_dial
+  cp hosts private-hosts
+  unshare --mount sh -c 'mount --bind private-hosts /etc/hosts && exec "$@"' sh nsenter --net=/run/netns/ocean-gw1 \
+    farlink relay --config ocean/job.toml --name ocean-1 > ocean-1.log 2>&1 &
+  replace_gateway_without_a_drain
+  finish_replaced_job
+}
+
 # Replaces a gateway, and moves its name back to the old relay, which has kept running.
 undo_gateway_replacement() {
   replace_only_gateway direct
@@ -247,6 +257,12 @@ test_gateway_replacement_is_undone_without_a_resume() {
   wait_for_output '10\.1\.0\.12' reconnect_second_rank ocean-spare ocean-gw1
   wait_for_output '^$' echo_rank_connections ocean-spare
   finish_job
+}
+
+# The other site never learns where the address leads.
+test_gateway_replacement_is_undone_without_a_resume_beside_a_site_that_cannot_dial() {
+  block_dialing atmosphere
+  test_gateway_replacement_is_undone_without_a_resume
 }
 
 # The ocean's ranks are connected by a management network, which fails for good.

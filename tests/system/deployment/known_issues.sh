@@ -8,16 +8,6 @@ expect_no_progress() {
   expect_status 0 diff <(grep verified earlier-steps) <(grep verified ocean.log)
 }
 
-# The job should move to the new relay, as it does if the old gateway resolves its name as the ranks do.
-test_known_issue_replacement_without_a_drain_ends_a_job_if_the_old_gateway_keeps_its_name() {
-  create_job_that_cannot_dial
-  cp hosts private-hosts
-  unshare --mount sh -c 'mount --bind private-hosts /etc/hosts && exec "$@"' sh nsenter --net=/run/netns/ocean-gw1 \
-    farlink relay --config ocean/job.toml --name ocean-1 > ocean-1.log 2>&1 &
-  replace_gateway_without_a_drain
-  wait_for_output '(no relay heard|was unreachable from) rank [01] of site "ocean"' cat atmosphere.log
-}
-
 # The rank should return to the old relay, which alone has a link until the WAN name moves too.
 test_known_issue_replacement_ends_a_job_if_the_wide_area_name_moves_late() {
   block_dialing ocean

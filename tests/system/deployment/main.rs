@@ -24,6 +24,8 @@ test_cases!(
     gateway_replacement_without_a_drain_at_a_site_that_cannot_dial,
     gateway_replacement_is_undone,
     gateway_replacement_is_undone_without_a_resume,
+    gateway_replacement_is_undone_without_a_resume_beside_a_site_that_cannot_dial,
+    gateway_replacement_without_a_drain_if_the_old_gateway_keeps_its_name,
     failure_of_one_of_two_networks,
     dead_addresses_do_not_prolong_an_outage,
     resets_from_a_firewall_only_delay_the_job,
@@ -84,7 +86,6 @@ test_cases!(
 );
 
 test_cases!(
-    known_issue_replacement_without_a_drain_ends_a_job_if_the_old_gateway_keeps_its_name,
     known_issue_replacement_ends_a_job_if_the_wide_area_name_moves_late,
     known_issue_kill_of_exec_is_not_reported_at_the_former_address_of_a_moved_name,
     known_issue_error_calls_a_rank_without_a_common_route_unheard,

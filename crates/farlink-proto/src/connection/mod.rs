@@ -60,6 +60,8 @@ pub(crate) struct Connection<R> {
 /// An engine's connections, each with a role of type `R`.
 pub(crate) struct ConnectionTable<R> {
     connections: FxHashMap<ConnectionId, Connection<R>>,
+    /// The connections whose sockets outlive `close_connection`.
+    retained_ids: Vec<ConnectionId>,
     next_id: u64,
     total_queued_bytes: u64,
     total_charged_memory: u64,
@@ -70,6 +72,7 @@ impl<R> Default for ConnectionTable<R> {
     fn default() -> Self {
         Self {
             connections: FxHashMap::default(),
+            retained_ids: Vec::new(),
             next_id: 0,
             total_queued_bytes: 0,
             total_charged_memory: 0,
@@ -158,8 +161,18 @@ impl<R> ConnectionTable<R> {
         if let Some(connection) = self.connections.remove(&id) {
             self.total_queued_bytes -= connection.queued_bytes;
             self.total_charged_memory -= connection.charged_memory;
-            self.actions.push_back(Action::Close(id));
+            self.actions.extend((!self.retained_ids.contains(&id)).then_some(Action::Close(id)));
         }
+    }
+
+    /// Keeps the socket of `id` open until `release_socket`, even if the connection is closed.
+    pub fn retain_socket(&mut self, id: ConnectionId) {
+        self.retained_ids.push(id);
+    }
+
+    pub fn release_socket(&mut self, id: ConnectionId) {
+        self.retained_ids.retain(|retained_id| *retained_id != id);
+        self.actions.extend((!self.connections.contains_key(&id)).then_some(Action::Close(id)));
     }
 
     pub fn wake_connection(&mut self, id: ConnectionId) {

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use super::compression::FramePolicy;
 use super::membership::site_progress::SiteProgress;
-use super::membership::stall_watchdog::{LaneWatchdog, Waiting};
+use super::membership::stall_watchdog::{LaneWatchdog, StallEnd, Waiting};
 use super::receive::arrival::{Arrival, ArrivedSegment, Values};
 use super::receive::inbound::{Inbound, get_guaranteed_credit};
 use super::resources::PairResources;
@@ -184,7 +184,7 @@ impl Pair {
     }
 
     /// See [`LaneWatchdog::record_link_stall_end`].
-    pub fn record_link_stall_end(&mut self, end_time: Time, progress: &SiteProgress) {
+    pub fn record_link_stall_end(&mut self, end_time: StallEnd, progress: &SiteProgress) {
         self.watchdogs.iter_mut().flatten().for_each(|watchdog| watchdog.record_link_stall_end(end_time, progress));
     }
 

@@ -59,6 +59,8 @@ pub(crate) struct Context {
     pub start_time: Time,
     /// See [`RelayIdentity::is_serving`].
     pub is_serving: bool,
+    /// See [`RelayIdentity::has_lost_name`].
+    pub has_lost_name: bool,
     pub budget: Budget,
     pub delivery: Delivery,
     pub table: ConnectionTable<Role>,
@@ -85,6 +87,7 @@ impl Context {
             incarnation,
             start_time: now,
             is_serving: false,
+            has_lost_name: false,
             budget: Budget::new(&job),
             delivery: Delivery::new(job.sites.len(), job.relays.len()),
             table: ConnectionTable::default(),
@@ -110,7 +113,13 @@ impl Context {
         let uptime_milliseconds = (now - self.start_time).as_millis() as u64;
         // A rank dials its bulk connection last.
         let has_ranks = self.table.has_role(|role| matches!(role, Role::Rank { lane: Lane::Bulk, .. }));
-        RelayIdentity { incarnation: self.incarnation, uptime_milliseconds, is_serving: self.is_serving, has_ranks }
+        RelayIdentity {
+            incarnation: self.incarnation,
+            uptime_milliseconds,
+            is_serving: self.is_serving,
+            has_ranks,
+            has_lost_name: self.has_lost_name,
+        }
     }
 
     /// Returns the refusal of a second process of `relay`.

@@ -416,7 +416,7 @@ impl RelayEngine {
         let site = self.context.job.relays[relay].site;
         let was_up = self.prober.is_up(now, site);
         let has_all_ranks = !was_up && self.get_slots().has_all_ranks(now, &self.context, site);
-        self.update_heard_time(now, site, |prober| prober.record_echo(now, site, send_time, has_all_ranks));
+        self.update_heard_time(now, site, |prober| prober.record_echo(now, (site, relay), send_time, has_all_ranks));
         self.context.timers.schedule_timer(Timer::Links, (!was_up).then_some(now));
     }
 
@@ -534,9 +534,9 @@ impl RelayEngine {
         let relay = &self.context.job.relays[self.context.relay];
         let is_refusal = |error: &ConnectError| matches!(error, ConnectError::Refused(Refusal::RelayInUse { relay: name }) if *name == relay.name);
         let is_refused = |peer: &Peer| !peer.is_live() && peer.get_error().is_some_and(is_refusal);
-        // A relay that cannot dial gets no refusal. Its peers only close their connections to it.
+        // A relay that cannot dial gets no refusal. Its peers close their connections, and a cut may hide their notice of that.
         let may_be_replaced = |link: &SiteLink| {
-            link.get_peers().iter().any(is_refused)
+            link.get_peers().iter().any(|peer| is_refused(peer) || peer.has_left_for_successor())
                 || (self.drain.is_requested() && !link.get_peers().iter().any(Peer::is_live))
         };
         let has_host_name = matches!(relay.lan_address, Address::Name { .. });
@@ -663,9 +663,16 @@ impl Engine for RelayEngine {
         Some(self.prober.accept_probe(now, &mut self.context))
     }
 
-    fn handle_transport_sample(&mut self, _: Time, connection: ConnectionId, sample: crate::TransportSample) {
-        if let Some(Role::Peer(role)) = self.get_role(connection) {
-            self.borrow_link(role.relay).0.record_transport_sample(connection, role.relay, sample);
+    fn handle_transport_sample(&mut self, reading: Time, connection: ConnectionId, sample: crate::TransportSample) {
+        match self.get_role(connection) {
+            Some(Role::Peer(role)) => {
+                self.borrow_link(role.relay).0.record_transport_sample(connection, role.relay, sample)
+            }
+            Some(_) => {}
+            None => {
+                let now = self.context.clock.set_reading(reading);
+                self.links.iter_mut().for_each(|link| link.record_late_sample(now, connection, sample));
+            }
         }
     }
 
@@ -677,7 +684,9 @@ impl Engine for RelayEngine {
 
     fn handle_input(&mut self, reading: Time, connection: ConnectionId, byte_count: usize, frames: Vec<Frame>) {
         let now = self.context.clock.set_reading(reading);
-        let Some(state) = self.context.table.get_connection_mut(connection) else { return };
+        let Some(state) = self.context.table.get_connection_mut(connection) else {
+            return self.links.iter_mut().for_each(|link| link.record_late_input(now, connection));
+        };
         state.counts.read += byte_count as u64;
         if let Role::Peer(role) = state.role {
             let (link, context) = self.borrow_link(role.relay);

@@ -41,6 +41,11 @@ impl RelayEngine {
         self.context.poll_event()
     }
 
+    /// Records whether the host name in this relay's `lan_address` has moved to another machine.
+    pub fn set_name_lost(&mut self, has_lost_name: bool) {
+        self.context.has_lost_name = has_lost_name;
+    }
+
     /// Drains for these reasons (sensor alarms, a signal). With none, and no operator drain, returns to service.
     pub fn set_drain_reasons(&mut self, now: Time, reasons: Vec<String>) {
         let now = self.context.clock.set_reading(now);

@@ -1,6 +1,7 @@
 //! Sends and answers liveness probes, each on a TCP connection of its own, so that none waits for TCP's backoff.
 //!
-//! Every probe has small segments, so a full-size one shows whether any segment size can carry payload.
+//! A full-size probe has small segments, so it shows whether any segment size can carry payload. The others have even
+//! shorter ones, so that they pass a payload stall, however long their reports are.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Range;
@@ -13,6 +14,7 @@ use super::context::{Context, Role};
 use super::timers::Timer;
 use crate::connection::{LONG_SYN_TIMEOUT, SHORT_SYN_TIMEOUT};
 use crate::liveness::{Direction, FullSizeSchedule, LinkMonitor};
+use crate::rank::membership::failure_detector::MAX_HEALTHY_AGE;
 use crate::wire::handshake::{PROTOCOL_VERSION, RelayIdentity};
 use crate::wire::hop::encode_hop_message;
 use crate::wire::probe::{ProbeMessage, ProbeReport, ReceiverTime, encode_padded_message};
@@ -20,6 +22,8 @@ use crate::{Action, ConnectError, ConnectionId, Frame, Network, SMALL_SEGMENT_SI
 
 /// An exchange that has lasted this long, and for two round trips, has lost a packet, and a new one may replace it.
 const MIN_EXCLUSION_DURATION: Duration = Duration::from_millis(200);
+/// The `TCP_MAXSEG` of a probe that is not full-size. With its headers, a segment fits IPv4's least datagram of 576 bytes.
+const MIN_SEGMENT_SIZE: u32 = 536;
 /// Replayed requests cannot hold more connections than this.
 const MAX_PROBE_COUNT: usize = 1024;
 /// The least round trip of this many probes is that of the present path, with little of its jitter or of a short queue.
@@ -52,6 +56,8 @@ struct Probe {
     exclusion_end: Time,
     /// When an accepted request was sent, in its sender's clock, or when an echo was returned.
     request_time: Option<Time>,
+    /// Whether it was dialed with the segment size of a full-size probe.
+    allows_full_size: bool,
     full_size: Option<Direction>,
 }
 
@@ -102,6 +108,8 @@ pub(crate) struct Prober {
     probes: BTreeMap<ConnectionId, Probe>,
     /// Indexed like `Job::relays`: the start time and the result of the newest probe that has one.
     results: Vec<Option<(Time, ProbeResult)>>,
+    /// Indexed like `Job::relays`: the newest send time that the relay has echoed.
+    echo_times: Vec<Option<Time>>,
     /// The peers whose last probe was skipped in favor of an accepted exchange that has no confirmation yet.
     replaced_peers: BTreeSet<usize>,
     last_send_time: Time,
@@ -130,6 +138,7 @@ impl Prober {
             links,
             probes: BTreeMap::new(),
             results: vec![None; context.job.relays.len()],
+            echo_times: vec![None; context.job.relays.len()],
             replaced_peers: BTreeSet::new(),
             last_send_time: now,
         }
@@ -215,8 +224,9 @@ impl Prober {
         *known_times = [0, 1].map(|index| known_times[index].max(times[index]));
     }
 
-    /// Records an echo of `send_time`, from a probe or a control connection.
-    pub fn record_echo(&mut self, now: Time, site: usize, send_time: Time, has_all_ranks: bool) {
+    /// Records an echo of `send_time` by `relay` of `site`, from a probe or a control connection.
+    pub fn record_echo(&mut self, now: Time, (site, relay): (usize, usize), send_time: Time, has_all_ranks: bool) {
+        self.echo_times[relay] = self.echo_times[relay].max(Some(send_time.min(now)));
         self.links[site].monitor.record_answer(now, send_time.min(now), has_all_ranks);
         self.links[site].full_size.record_heard_time(send_time.min(now));
     }
@@ -248,9 +258,13 @@ impl Prober {
     }
 
     fn dial_next_peer(&mut self, now: Time, context: &mut Context, site: usize) {
-        let (link, relays) = (&mut self.links[site], &context.job.sites[site].relays);
-        link.probe_count += 1;
-        let relay = relays.start + link.probe_count % relays.len();
+        let (first_count, relays) = (self.links[site].probe_count + 1, &context.job.sites[site].relays);
+        let get_relay = |count: usize| relays.start + count % relays.len();
+        let mut counts = first_count..first_count + relays.len();
+        let count =
+            counts.find(|count| self.needs_full_size_probe(now, site, get_relay(*count))).unwrap_or(first_count);
+        self.links[site].probe_count = count;
+        let relay = get_relay(count);
         self.dial_peer(now, context, relay);
     }
 
@@ -277,12 +291,18 @@ impl Prober {
             LONG_SYN_TIMEOUT
         };
         let connection = self.add_probe(now, context, Some(relay), timeout);
-        context.table.push_action(Action::ConnectProbe {
-            connection,
-            relay,
-            network: Network::Wan,
-            has_small_segments: true,
-        });
+        let allows_full_size = self.needs_full_size_probe(now, site, relay);
+        self.probes.get_mut(&connection).expect("the probe was just added").allows_full_size = allows_full_size;
+        let max_segment_size = Some(if allows_full_size { SMALL_SEGMENT_SIZE } else { MIN_SEGMENT_SIZE });
+        context.table.push_action(Action::ConnectProbe { connection, relay, network: Network::Wan, max_segment_size });
+    }
+
+    /// Returns whether a full-size probe to `site` is due, and `relay` is likely to answer it. The kernel of a paused relay
+    /// completes a handshake too, and would use up the attempts that fit the gap between two outages.
+    fn needs_full_size_probe(&self, now: Time, site: usize, relay: usize) -> bool {
+        let ProbedLink { monitor, full_size, .. } = &self.links[site];
+        let has_answered = self.echo_times[relay].map(|time| time + MAX_HEALTHY_AGE) >= monitor.get_heard_time();
+        full_size.is_due() && monitor.is_up(now) && has_answered
     }
 
     fn add_probe(&mut self, now: Time, context: &mut Context, relay: Option<usize>, timeout: Duration) -> ConnectionId {
@@ -300,6 +320,7 @@ impl Prober {
             send_time: None,
             exclusion_end: now,
             request_time: None,
+            allows_full_size: false,
             full_size: None,
         };
         self.probes.insert(connection, probe);
@@ -337,7 +358,8 @@ impl Prober {
         // A repeated SYN or a pause makes a handshake longer than a round trip, and an old round trip may be outdated.
         probe.exclusion_end = now + compute_exchange_timeout(link.round_trip_time.min(now - start_time));
         link.min_round_trip_time = link.min_round_trip_time.min(now - probe.start_time);
-        let full_size = link.monitor.is_up(now).then(|| link.full_size.start_probe(now)).flatten();
+        let full_size =
+            (probe.allows_full_size && link.monitor.is_up(now)).then(|| link.full_size.start_probe(now)).flatten();
         let timeout =
             if full_size.is_some() { LONG_SYN_TIMEOUT } else { SHORT_SYN_TIMEOUT.max(3 * (now - probe.start_time)) };
         (probe.send_time, probe.full_size, probe.deadline) = (Some(time), full_size, now + timeout);

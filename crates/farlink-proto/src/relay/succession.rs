@@ -39,6 +39,11 @@ impl Succession {
         self.dialed_incarnation = identity.has_ranks.then_some(identity.incarnation);
     }
 
+    /// Updates [`RelayIdentity::has_lost_name`] of the process in use.
+    pub fn set_name_lost(&mut self, has_lost_name: bool) {
+        self.current.iter_mut().for_each(|(current, _)| current.has_lost_name = has_lost_name);
+    }
+
     /// Returns whether to use the process `identity`. `is_connected` describes the process in use, and so does
     /// `is_serving`, if its reports are newer than its handshake.
     ///
@@ -67,13 +72,19 @@ impl Succession {
     }
 
     /// Returns whether the process `identity` is preferred to the one in use, which `is_serving` describes. One that serves
-    /// ranks is preferred, then one with ranks to which the address leads, and then the one that has run for less time.
+    /// ranks is preferred, then one with ranks to which the address leads, then one with ranks if only the other has lost its host name,
+    /// and then the one that has run for less time.
     pub fn prefers_process(&self, now: Time, identity: RelayIdentity, is_serving: Option<bool>) -> bool {
         self.current.is_none_or(|(current, time)| {
             let has_address = |process: RelayIdentity| self.dialed_incarnation == Some(process.incarnation);
             let uptime = current.get_uptime() + (now - time);
-            let precedence = (is_serving.unwrap_or(current.is_serving), has_address(current), Reverse(uptime));
-            precedence < (identity.is_serving, has_address(identity), Reverse(identity.get_uptime()))
+            let has_name = |process: RelayIdentity| {
+                process.has_ranks && !process.has_lost_name && (current.has_lost_name || identity.has_lost_name)
+            };
+            let precedence =
+                (is_serving.unwrap_or(current.is_serving), has_address(current), has_name(current), Reverse(uptime));
+            precedence
+                < (identity.is_serving, has_address(identity), has_name(identity), Reverse(identity.get_uptime()))
         })
     }
 }
@@ -140,7 +151,13 @@ mod tests {
         handshakes.map(|(incarnation, is_serving)| {
             seconds += 1;
             let uptime_milliseconds = 1000 * (seconds + if incarnation == 1 { 3600 } else { 0 });
-            let identity = RelayIdentity { incarnation, uptime_milliseconds, is_serving, has_ranks: is_serving };
+            let identity = RelayIdentity {
+                incarnation,
+                uptime_milliseconds,
+                is_serving,
+                has_ranks: is_serving,
+                has_lost_name: false,
+            };
             succession.admit_process(Time(0) + Duration::from_secs(seconds), identity, is_connected, None)
         })
     }
@@ -163,9 +180,21 @@ mod tests {
     }
 
     /// Returns whether the older of two draining processes is admitted again. The newer has ranks, and is connected.
-    fn is_older_process_readmitted(has_ranks: bool, has_answered_dial: bool) -> bool {
-        let older = RelayIdentity { incarnation: 1, uptime_milliseconds: 3_600_000, is_serving: false, has_ranks };
-        let newer = RelayIdentity { incarnation: 2, uptime_milliseconds: 1000, is_serving: false, has_ranks: true };
+    fn is_older_process_readmitted(has_ranks: bool, has_answered_dial: bool, has_name_returned: bool) -> bool {
+        let older = RelayIdentity {
+            incarnation: 1,
+            uptime_milliseconds: 3_600_000,
+            is_serving: false,
+            has_ranks,
+            has_lost_name: !has_name_returned,
+        };
+        let newer = RelayIdentity {
+            incarnation: 2,
+            uptime_milliseconds: 1000,
+            is_serving: false,
+            has_ranks: true,
+            has_lost_name: has_name_returned,
+        };
         let mut succession = Succession::default();
         assert!([older, newer].into_iter().all(|identity| succession.admit_process(Time(0), identity, true, None)));
         if has_answered_dial {
@@ -176,13 +205,13 @@ mod tests {
 
     #[test]
     fn address_decides_only_for_a_process_that_has_ranks() {
-        assert_eq!([true, false].map(|has_ranks| is_older_process_readmitted(has_ranks, true)), [true, false]);
+        assert_eq!([true, false].map(|has_ranks| is_older_process_readmitted(has_ranks, true, false)), [true, false]);
     }
 
-    /// The older process should be admitted: ranks return to it only if its host name has moved back.
     #[test]
-    fn known_issue_peer_that_cannot_dial_refuses_a_drained_relay_to_which_ranks_have_returned() {
-        assert!(!is_older_process_readmitted(true, false));
+    fn peer_that_cannot_dial_admits_a_drained_relay_to_which_its_name_and_ranks_have_returned() {
+        assert_eq!([true, false].map(|has_ranks| is_older_process_readmitted(has_ranks, false, true)), [true, false]);
+        assert!(!is_older_process_readmitted(true, false, false));
     }
 
     #[test]

@@ -91,7 +91,8 @@ impl<E: Engine> SegmentLimiter<E> {
         self.next_test_id += 1;
         self.tests.insert(connection, TestConnection { destination, unsent_request: None });
         self.paths.entry(destination).or_default().record_test(self.last_time, connection, has_small_segments);
-        self.actions.push_back(Action::ConnectProbe { connection, relay, network, has_small_segments });
+        let max_segment_size = has_small_segments.then_some(SMALL_SEGMENT_SIZE);
+        self.actions.push_back(Action::ConnectProbe { connection, relay, network, max_segment_size });
     }
 
     /// Ends the engine's connections to `destination`, so that the engine dials them with the new segment size.
@@ -216,6 +217,9 @@ impl<E: Engine> Engine for SegmentLimiter<E> {
                 self.dials.insert(*connection, Dial { destination, suspicion_time: None });
             }
             Action::Close(connection) => self.record_closed_dial(*connection),
+            Action::ReportOutage { relay, is_down } => {
+                self.update_path((*relay, Network::Wan), |path| path.is_down = *is_down)
+            }
             Action::SuspectPath { relay } => {
                 let now = self.last_time;
                 self.update_path((*relay, Network::Lan), |path| path.record_loss(now, false));

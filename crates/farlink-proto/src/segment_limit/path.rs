@@ -63,6 +63,8 @@ pub(super) struct Path {
     next_series_time: Time,
     /// Whether the next dial starts a series.
     is_suspected: bool,
+    /// Whether even probes get no answer. That explains a lost connection, and tests would displace the next probes.
+    pub is_down: bool,
     steps: VecDeque<Step>,
 }
 
@@ -81,6 +83,9 @@ impl Path {
 
     /// Records the end of a connection of the engine. With `waits_for_dial`, a series starts only when the engine redials.
     pub fn record_loss(&mut self, now: Time, waits_for_dial: bool) {
+        if self.is_down {
+            return;
+        }
         self.is_suspected = true;
         if !waits_for_dial {
             self.record_dial(now);

@@ -104,7 +104,8 @@ impl Fixture {
                     self.limiter.handle_connected(self.now, connection, None);
                 }
             }
-            Action::ConnectProbe { connection, has_small_segments, .. } => {
+            Action::ConnectProbe { connection, max_segment_size, .. } => {
+                let has_small_segments = max_segment_size == Some(crate::SMALL_SEGMENT_SIZE);
                 self.test_count += 1;
                 if state == PathState::Cut {
                     return;
@@ -164,4 +165,17 @@ fn stalled_handshake_starts_a_series_and_a_refused_one_does_not() {
         fixture.reset_connection();
         assert_eq!(fixture.run_for(Duration::from_secs(1), |_| PathState::BlackHole), expected);
     }
+}
+
+#[test]
+fn connection_that_is_lost_during_an_outage_starts_no_series() {
+    let starts_series = [true, false].map(|is_down| {
+        let mut path = Path::default();
+        path.is_down = is_down;
+        path.record_loss(Time(0), false);
+        path.is_down = false;
+        path.record_dial(Time(0));
+        path.poll_step().is_some()
+    });
+    assert_eq!(starts_series, [false, true]);
 }

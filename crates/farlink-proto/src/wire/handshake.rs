@@ -65,6 +65,8 @@ pub(crate) struct RelayIdentity {
     /// Whether it has ranks, and does not drain.
     pub is_serving: bool,
     pub has_ranks: bool,
+    /// Whether the host name in its `lan_address` has moved to another machine.
+    pub has_lost_name: bool,
 }
 
 impl RelayIdentity {

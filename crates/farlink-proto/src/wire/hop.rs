@@ -188,6 +188,8 @@ pub(crate) struct Status {
     pub disruption_count: u64,
     /// The age of the last report that heard each rank, or an upper bound. See `crate::summary`.
     pub heard: RankAges,
+    /// Whether `heard` has such bounds.
+    pub has_rounded_ages: bool,
     pub run_log: RunLog,
     /// The index in the relay's run log of the first declared failure of `run_log`.
     pub first_failure_index: usize,
@@ -224,6 +226,8 @@ pub(crate) struct LinkReport {
     pub heard_age: Option<Duration>,
     /// The same for this relay alone.
     pub own_heard_age: Option<Duration>,
+    /// The time since the link last delivered from a queue that delays the probes. See `relay::link::queue_monitor`.
+    pub queue_drain_age: Option<Duration>,
     /// The age of the newest proof that full-size packets pass in both directions.
     pub full_size_age: Option<Duration>,
     /// Whether a full-size probe of this relay is overdue.
@@ -366,6 +370,10 @@ pub(crate) struct PeerHeartbeat {
     pub echo_time: Option<Time>,
     pub is_draining: bool,
     pub delivery_state: DeliveryState,
+    /// See `RelayIdentity::has_lost_name`.
+    pub has_lost_name: bool,
+    /// Whether the sender is about to close its connections, because the receiver's address leads to another process.
+    pub has_found_successor: bool,
     /// Whether the sender knows that the receiver drains, and has no unconfirmed payload for it.
     pub has_acknowledged_drain: bool,
     /// Whether the sender's link is slow, so that each of its bulk frames needs a heartbeat at once.

@@ -305,36 +305,17 @@ fn known_issue_drain_causes_resends_with_relay_subsets() {
     assert!((2..SEED_COUNT).any(has_symptom), "no seed has resends that only the stop causes");
 }
 
-/// Correct: a payload stall shorter than twice `failure_timeout` only delays. Every seed has the error, and none with 12 runs.
+/// Heartbeats are 5 ms apart, so the buffer has one in 1.25 MB, which now take 14 s.
+///
+/// Correct: a link that carries 500 kB in `failure_timeout` + 3 s only delays.
 #[test]
-fn known_issue_payload_stall_beside_many_named_runs_counts_as_a_cut() {
-    let format_run =
-        |index| format!("{{ name = 'run-{index}', ranks = [1, 1], messages = 300, length = '8 KiB', window = 1 }},");
-    let text = format!(
-        r#"failure_timeout = "10s"
-        expect = "either"
-        site = [{{ name = "ocean", ranks = 1 }}, {{ name = "atmosphere", ranks = 1 }}]
-        link = {{ rate = "50 Mbps" }}
-        operations = {{ messages = 100, duration = "25s", max_length = "4 KiB" }}
-        fault = [{{ action = "drop_large_packets", max_packet_size = 1000, at = "4s", duration = "17s" }}]
-        neighbor = [{}]"#,
-        String::from_iter((0..28).map(format_run))
-    );
-    expect_violation(&text, Promise::NoSpuriousErrors, &["made no progress for longer than failure_timeout"]);
-}
-
-/// Correct: separate cuts that are shorter than `failure_timeout` only delay. One seed in ten has the error.
-#[test]
-fn known_issue_short_cuts_beside_paused_relays_add_up_to_a_payload_stall() {
+fn known_issue_queue_whose_heartbeats_are_a_timeout_apart_counts_as_a_cut() {
     let text = r#"failure_timeout = "3s"
         expect = "either"
-        site = [{ name = "ocean", ranks = 1 }, { name = "atmosphere", ranks = 1 }]
-        link = { rate = "50 Mbps" }
-        operations = { messages = 10, duration = "95s", max_length = "64 B" }
-        fault = [
-            { action = "pause", relay = "ocean-1", at = "1s", duration = "100s" },
-            { action = "pause", relay = "atmosphere-1", at = "1s", duration = "100s" },
-            { action = "cut", at = "5s", duration = "2s", repeat = 30, period = "2.9s" },
-        ]"#;
-    expect_violation(text, Promise::NoSpuriousErrors, &["passed small packets but no full-size packet"]);
+        compression = false
+        site = [{ name = "ocean", ranks = 1, relays = 2 }, { name = "atmosphere", ranks = 1, relays = 2 }]
+        link = { rate = "2 Gbps", mtu = 1500, fixed_queue_size = true }
+        workload = { exchanges = 2, bytes = "600 MB", pairs = 1, control_messages = 20 }
+        fault = [{ action = "slow", rate = "700 kbps", exchange = 1, at = "1500ms", duration = "60s" }]"#;
+    expect_violation_within(8, text, Promise::NoSpuriousErrors, &["the link between", "made no progress"]);
 }

@@ -106,20 +106,18 @@ impl<'a> Links<'a> {
         });
         for (from, to) in self.list_directions(LinkScope::All) {
             let effects = effects.clone().filter(|(scope, _)| contains_direction(*scope, from, to));
-            network.set_link(
-                from,
-                to,
-                effects.fold(convert_link(&scenario.find_link(from, to)), |settings, (_, effect)| {
-                    add_effect(settings, effect)
-                }),
-            );
+            let link = scenario.find_link(from, to);
+            let settings = effects.fold(convert_link(&link), |settings, (_, effect)| add_effect(settings, effect));
+            network.set_link(from, to, LinkSettings { queue: link.compute_queue_duration(settings.rate), ..settings });
         }
         let fastest = scenario.list_links().max_by_key(|link| link.rate.get_bits_per_second());
-        let base = convert_link(fastest.as_ref().unwrap_or(&scenario.link));
+        let link = fastest.as_ref().unwrap_or(&scenario.link);
+        let base = convert_link(link);
         let neutral = LinkSettings { delay: Duration::ZERO, jitter: Duration::ZERO, loss: 0.0, ..base };
         for relay in 0..self.deployment.job.relays.len() {
             let effects = effects.clone().filter(|(scope, _)| *scope == LinkScope::Gateway(relay));
             let settings = effects.fold(neutral.clone(), |settings, (_, effect)| add_effect(settings, effect));
+            let settings = LinkSettings { queue: link.compute_queue_duration(settings.rate), ..settings };
             network.set_access_link(Host::Gateway(relay), Some(&settings).filter(|settings| **settings != neutral));
         }
     }

@@ -283,7 +283,7 @@ impl Arguments {
             site.relays = self.relays;
         }
         let LinkArguments { rate, round_trip, queue, mtu, loss, jitter, max_rate, .. } = self.link;
-        scenario.link = Link { rate, round_trip, queue, mtu, loss, jitter, max_rate };
+        scenario.link = Link { rate, round_trip, queue, fixed_queue_size: false, mtu, loss, jitter, max_rate };
         if self.link.udp {
             scenario.bulk_transport = farlink_config::BulkTransport::Udp;
         } else if self.link.tcp {

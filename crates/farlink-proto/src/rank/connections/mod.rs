@@ -13,12 +13,13 @@ use farlink_config::Attachment;
 
 use self::forwarding::Forwarding;
 use self::grants::Grants;
-use self::session::RelaySession;
 pub(crate) use self::session::{ConnectionRole, PathCost, StatusChange};
+use self::session::{MAX_BULK_SUSPENSION, RelaySession};
 pub(crate) use self::subset::JoinNeeds;
 use super::api::RankOptions;
 use super::identity::Identity;
 use super::membership::failure_detector::RECOVERY_PERIOD;
+use super::membership::stall_watchdog::compute_stall_timeout;
 use super::timers::{Timer, Timers};
 use crate::connection::{ConnectionTable, extend_quarantine};
 use crate::defect::Defect;
@@ -548,12 +549,24 @@ impl RelayConnections {
                 self.close_connection(now, silent, ConnectError::Timeout, timers);
             }
             self.run_forwarder_timer(now, index, timers);
+            let bulk_suspension = self.compute_bulk_suspension(now);
             let session = &mut self.sessions[index];
             if session.take_unconfirmed_output(now) {
                 let may_have_lost_frames = session.is_serving();
                 self.losses.push(Loss { relay_index: index, is_closed: false, may_have_lost_frames });
             }
-            timers.schedule_timer(Timer::Connections, session.run_dialers(now, &mut self.table, is_recovering));
+            timers.schedule_timer(
+                Timer::Connections,
+                session.run_dialers(now, &mut self.table, is_recovering, bulk_suspension),
+            );
+        }
+    }
+
+    /// Returns how long a bulk connection that keeps stalling is not replaced. It may be the only route of some pair.
+    fn compute_bulk_suspension(&self, now: Time) -> Duration {
+        match self.sessions.iter().any(|session| session.can_carry_payload(now)) {
+            true => MAX_BULK_SUSPENSION.min(compute_stall_timeout(self.identity.job.failure_timeout) / 2),
+            false => Duration::ZERO,
         }
     }
 

@@ -25,6 +25,9 @@ const REPLACEMENT_TIMEOUT: Duration = Duration::from_millis(1500);
 const BYPASS_MARGIN: Duration = Duration::from_millis(500);
 /// The time in which a new bulk connection gets a grant, and two statuses show that its frame has stalled too.
 const BLOCKAGE_MARGIN: Duration = Duration::from_millis(2500);
+/// A bulk connection that stalls again within twice this time is replaced only after it, unless the rank has no other. Its
+/// relay then announces no route to the rank. Otherwise each pair would search the relays of both sites by timeouts.
+pub(super) const MAX_BULK_SUSPENSION: Duration = Duration::from_secs(8);
 /// More bytes than the hello and the first reports of a bulk connection.
 const MIN_PAYLOAD_LENGTH: u64 = 1 << 10;
 /// A new control connection is dialed beside one whose answer is this late, because TCP's backoff starts soon after.
@@ -98,6 +101,9 @@ pub(super) struct RelaySession {
     bulk: BulkProgress,
     /// Until this time the bulk connection counts as blocked, because its predecessor timed out with unread output.
     blockage_end: Time,
+    /// When a stalled bulk connection last closed, and when one did so repeatedly.
+    stall_time: Option<Time>,
+    repeated_stall_time: Option<Time>,
     /// The number of the rank's first declared failures that the relay is known to have.
     published_failure_count: usize,
     /// A leader's answers to join requests. Other frames pass them, so that heartbeats do not wait for a whole site's.
@@ -128,6 +134,8 @@ impl RelaySession {
             grants: Grants::default(),
             bulk: BulkProgress::default(),
             blockage_end: Time(0),
+            stall_time: None,
+            repeated_stall_time: None,
             published_failure_count: 0,
             join_answers: VecDeque::new(),
             selection: Some(Selection::default()),
@@ -307,22 +315,29 @@ impl RelaySession {
         })
     }
 
-    /// Dials what is missing, and returns when to call again. The bulk connection follows the control connection.
+    /// Dials what is missing, and returns when to call again. The bulk connection follows the control connection,
+    /// but no sooner than `bulk_suspension` after a repeated stall.
     pub fn run_dialers(
         &mut self,
         now: Time,
         table: &mut ConnectionTable<ConnectionRole>,
         is_recovering: bool,
+        bulk_suspension: Duration,
     ) -> Option<Time> {
         self.selection.as_ref()?;
+        let is_suspended = self.repeated_stall_time.is_some_and(|time| now - time < bulk_suspension);
         let (relay_index, interval) = (self.relay_index, self.dial_interval);
         let timeouts = self.get_silence_timeouts(is_recovering);
         let [control, bulk] = &mut self.dialers;
         let control_interval = if control.uses_forwarder { interval } else { interval * self.dial_backoff };
         let control_time =
             control.run_timers(now, table, ConnectionRole { relay_index, lane: Lane::Control }, control_interval);
+        if is_suspended {
+            bulk.abandon_attempts(table);
+        }
         let bulk_time = control
             .established
+            .filter(|_| !is_suspended)
             .and_then(|_| bulk.run_timers(now, table, ConnectionRole { relay_index, lane: Lane::Bulk }, interval));
         let heartbeat_time = control.established.map(|_| self.next_heartbeat_time);
         let check_time = self.output_time.map(|time| match control.silence.get_start_time() {
@@ -371,6 +386,12 @@ impl RelaySession {
             if error == ConnectError::Timeout && (self.bulk.is_output_stalled || self.is_all_payload_unread(table)) {
                 self.blockage_end = now + self.get_replacement_timeout() + BLOCKAGE_MARGIN;
             }
+            if error == ConnectError::Timeout
+                && (self.bulk.stalled_since.is_some() || self.is_all_payload_unread(table))
+            {
+                let is_repeated = self.stall_time.replace(now).is_some_and(|time| now - time < 2 * MAX_BULK_SUSPENSION);
+                self.repeated_stall_time = is_repeated.then_some(now);
+            }
             (self.grants, self.bulk) = Default::default();
             if lane == Lane::Control {
                 self.forget_relay(table);
@@ -383,6 +404,11 @@ impl RelaySession {
     fn is_all_payload_unread(&self, table: &ConnectionTable<ConnectionRole>) -> bool {
         let (own, (_, relay)) = (table.get_counts(self.get_connection(Lane::Bulk)), self.bulk.previous_counts);
         relay.read < INITIAL_BYTE_COUNT + MIN_PAYLOAD_LENGTH && own.written >= relay.read + MIN_PAYLOAD_LENGTH
+    }
+
+    /// Returns whether the relay serves, answers, and has a bulk connection.
+    pub fn can_carry_payload(&self, now: Time) -> bool {
+        self.is_serving() && !self.is_suspected(now) && self.get_connection(Lane::Bulk).is_some()
     }
 
     /// Returns whether the output of the bulk connection is stalled, or that of its predecessor has just timed out.

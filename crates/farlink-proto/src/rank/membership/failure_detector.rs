@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use crate::defect::Defect;
 use crate::rank_times::RankTimes;
+use crate::summary::MIN_EXACT_FRAME_COUNT;
 use crate::{RankSet, Time};
 
 /// Added to `failure_timeout`. A rank's heard time can precede an outage by 0.75 s and a round trip, and follow its
@@ -51,7 +52,12 @@ pub(crate) struct FailureDetector {
     rank_times: RankTimes,
     /// Indexed by site.
     link_times: Vec<Time>,
+    /// Indexed by site: when its link last delivered from a queue that delays the probes. No silence of the site starts earlier.
+    drain_times: Vec<Time>,
     contacts: Vec<Contact>,
+    /// The last status that had only lower bounds of the ranks' times, and the last that had those or all exact times.
+    rounding_time: Time,
+    report_time: Time,
     recovery_end: Time,
     /// The stalls of this rank within its last [`RECOVERY_PERIOD`] of running time, in ascending order.
     stalls: Vec<Range<Time>>,
@@ -66,6 +72,9 @@ impl FailureDetector {
             own_site,
             rank_times: RankTimes::new(world_size, now + COMMIT_ALLOWANCE),
             link_times: vec![now; site_ranks.len()],
+            drain_times: vec![Time(0); site_ranks.len()],
+            rounding_time: Time(0),
+            report_time: Time(0),
             contacts: vec![
                 Contact { contact_time: now + COMMIT_ALLOWANCE, isolation_time: Time(0), is_isolated: false };
                 site_ranks.len()
@@ -78,6 +87,34 @@ impl FailureDetector {
 
     pub fn record_link_time(&mut self, site: usize, heard_time: Time) {
         self.link_times[site] = self.link_times[site].max(heard_time);
+    }
+
+    pub fn record_queue_drain(&mut self, site: usize, time: Time) {
+        self.drain_times[site] = self.drain_times[site].max(time);
+    }
+
+    /// Records a status of `send_time` with the times of all ranks, or if `is_rounded` with lower bounds.
+    pub fn record_precision(&mut self, send_time: Time, is_rounded: bool) {
+        self.report_time = self.report_time.max(send_time);
+        self.rounding_time = self.rounding_time.max(if is_rounded { send_time } else { Time(0) });
+    }
+
+    pub fn get_rounding_time(&self) -> Time {
+        self.rounding_time
+    }
+
+    /// Returns the latest time at which a rank with `heard_time` may have been heard.
+    ///
+    /// Beside rounded statuses, a rank's time can be too old by the interval of the exact times. It is right once statuses
+    /// have gone on for twice that. A status does not reschedule the deadline, so the bound applies only when that is near.
+    fn compute_upper_bound(&self, now: Time, heard_time: Time) -> Time {
+        let interval = self.failure_timeout / MIN_EXACT_FRAME_COUNT;
+        let is_confirmed = heard_time + 2 * interval < self.report_time;
+        if is_confirmed || now < heard_time + self.failure_timeout {
+            heard_time
+        } else {
+            self.rounding_time.clamp(heard_time, heard_time + interval)
+        }
     }
 
     /// It takes effect with the next [`record_rank_times`](Self::record_rank_times).
@@ -130,7 +167,7 @@ impl FailureDetector {
     /// Returns the longest silence among the `monitored` ranks and the links to them, if its declared failure is due. Otherwise
     /// returns when to call again.
     pub fn poll_silence(&mut self, now: Time, monitored: &RankSet) -> Result<Silence, Option<Time>> {
-        let silence = self.find_longest_silence(monitored).ok_or(None)?;
+        let silence = self.find_longest_silence(now, monitored).ok_or(None)?;
         let slack = match () {
             () if Defect::JudgeEarly.is_active() => Duration::ZERO,
             () if Defect::JudgeLate.is_active() => RANK_SLACK + Duration::from_secs(1),
@@ -152,13 +189,17 @@ impl FailureDetector {
     }
 
     /// It folds no `Option`: optimized code would compare the undefined value of a `None`, which Valgrind reports.
-    fn find_longest_silence(&self, monitored: &RankSet) -> Option<Silence> {
+    fn find_longest_silence(&self, now: Time, monitored: &RankSet) -> Option<Silence> {
         let mut longest = Silence { site: 0, start_time: NEVER };
         for (site, ranks) in self.site_ranks.iter().enumerate() {
             let ranks = monitored.intersect_with(&ranks.clone().into());
             let has_link = site != self.own_site && !ranks.is_empty();
             let link_time = if has_link { self.link_times[site] + (LINK_SLACK - RANK_SLACK) } else { NEVER };
-            let start_time = self.iter_rank_times(&ranks).fold(link_time, Time::min);
+            let start_time = self
+                .iter_rank_times(&ranks)
+                .map(|time| self.compute_upper_bound(now, time))
+                .fold(link_time, Time::min)
+                .max(self.drain_times[site]);
             if start_time < longest.start_time {
                 longest = Silence { site, start_time };
             }
@@ -224,6 +265,25 @@ mod tests {
         assert_eq!(detector.find_unheard_ranks(create_time(8_000)), (2..4).into());
         detector.record_rank_times(once((2..3, create_time(10_251))));
         assert_eq!(detector.poll_silence(create_time(11_000), &monitored), Err(Some(create_time(15_250))));
+    }
+
+    /// The ranks were last known to be heard at 10 s. Until 10.7 s, statuses had only an older bound.
+    #[test]
+    fn rounded_times_make_no_failure_early_or_late() {
+        let (mut detector, monitored) = create_detector();
+        detector.record_link_time(1, create_time(10_700));
+        detector.record_precision(create_time(10_700), true);
+        assert_eq!(detector.poll_silence(create_time(15_250), &monitored), Err(Some(create_time(15_950))));
+        detector.record_precision(create_time(11_600), true);
+        assert_eq!(detector.poll_silence(create_time(15_000), &monitored), Err(Some(create_time(15_250))));
+    }
+
+    #[test]
+    fn draining_queue_postpones_only_the_silence_of_its_site() {
+        let (mut detector, monitored) = create_detector();
+        detector.record_queue_drain(1, create_time(14_000));
+        assert_eq!(detector.poll_silence(create_time(15_000), &(2..4).into()), Err(Some(create_time(19_250))));
+        assert_eq!(detector.poll_silence(create_time(15_000), &monitored), Err(Some(create_time(15_250))));
     }
 
     #[test]

@@ -6,7 +6,7 @@ use std::time::Duration;
 use crate::rank::identity::Identity;
 use crate::rank::membership::attribution::Attribution;
 use crate::rank::membership::failure_detector::{FailureDetector, MAX_HEALTHY_AGE, RANK_SLACK};
-use crate::rank::membership::stall_watchdog::{STALL_MARGIN, StallWatchdog, compute_link_stall_timeout};
+use crate::rank::membership::stall_watchdog::{STALL_MARGIN, StallEnd, StallWatchdog, compute_link_stall_timeout};
 use crate::rank_times::RankAges;
 use crate::wire::hop::Status;
 use crate::{Cause, Failure, RankSet, Time};
@@ -19,7 +19,7 @@ pub(crate) struct Liveness {
     /// For each site, the time without a full-size packet.
     link_watchdogs: Vec<StallWatchdog>,
     /// For each site, when a full-size packet last ended a stall of at least `STALL_MARGIN`.
-    stall_end_times: Vec<Option<Time>>,
+    stall_end_times: Vec<Option<StallEnd>>,
     /// The sites for which the time without one was too long while a probe was overdue. Relays that keep restarting send none.
     stalled_sites: BTreeSet<usize>,
 }
@@ -39,6 +39,7 @@ impl Liveness {
     /// Returns whether a declared failure may be due sooner than before. `new_relay_time` is when this rank last connected to a
     /// relay process that was new to it.
     pub fn record_status(&mut self, send_time: Time, status: &Status, new_relay_time: Time) -> bool {
+        let outage_start = Some(self.attribution.get_status_time()).filter(|time| send_time - *time > MAX_HEALTHY_AGE);
         self.attribution.record_status(send_time);
         // A relay keeps the reports for a rank that has lost contact with it, unless it restarts.
         self.attribution.record_missed_reports(new_relay_time);
@@ -54,13 +55,14 @@ impl Liveness {
                 }
             }
             link.own_heard_age.into_iter().for_each(|age| self.attribution.record_route_time(site, send_time - age));
+            link.queue_drain_age.inspect(|age| self.detector.record_queue_drain(site, send_time - *age));
             self.detector.record_contact(site, link.contact.convert_to_times(send_time));
             watchdog.record_heard_time(self.detector.get_link_time(site));
             if let Some(progress_time) = link.full_size_age.map(|age| send_time - age) {
                 let stall_duration = watchdog.get_stall_duration();
                 watchdog.record_progress(progress_time);
                 if stall_duration - watchdog.get_stall_duration() >= STALL_MARGIN {
-                    self.stall_end_times[site] = Some(progress_time);
+                    self.stall_end_times[site] = Some(StallEnd::new(progress_time, outage_start));
                 }
             }
             let timeout = compute_link_stall_timeout(self.identity.job.failure_timeout);
@@ -69,6 +71,10 @@ impl Liveness {
             }
         }
         self.record_heard_ages(send_time, &status.heard);
+        let may_have_restarted = new_relay_time > self.detector.get_rounding_time() && !status.heard.is_complete();
+        if status.has_rounded_ages || !may_have_restarted {
+            self.detector.record_precision(send_time, status.has_rounded_ages);
+        }
         self.detector.has_isolated_site() || !self.stalled_sites.is_empty()
     }
 
@@ -95,7 +101,7 @@ impl Liveness {
         self.detector.find_last_heard_time(&peer.into()).map_or(link_time, |time| time.min(link_time))
     }
 
-    pub fn get_stall_end_time(&self, site: usize) -> Option<Time> {
+    pub fn get_stall_end_time(&self, site: usize) -> Option<StallEnd> {
         self.stall_end_times[site]
     }
 

@@ -69,6 +69,24 @@ impl StallWatchdog {
     }
 }
 
+/// When a stall of a whole link has ended, as far as this rank knows.
+#[derive(Clone, Copy)]
+pub(crate) struct StallEnd {
+    earliest_time: Time,
+    latest_time: Time,
+}
+
+impl StallEnd {
+    /// A full-size probe has passed at `progress_time`. If this rank has had no status since `outage_start`, that may be the
+    /// last probe of a gap whose acknowledgments all precede it.
+    pub fn new(progress_time: Time, outage_start: Option<Time>) -> Self {
+        Self {
+            earliest_time: outage_start.map_or(progress_time, |time| time.min(progress_time)),
+            latest_time: progress_time,
+        }
+    }
+}
+
 /// What a pair needs next on one lane.
 #[derive(Clone, Copy)]
 pub(crate) enum Waiting {
@@ -112,9 +130,9 @@ impl LaneWatchdog {
 
     /// Forgets the time before `end_time`, at which a stall of the whole link has ended, once any pair has had an acknowledgment
     /// since. The gap before the next stall may be too short for a turn of each pair.
-    pub fn record_link_stall_end(&mut self, end_time: Time, progress: &SiteProgress) {
-        if progress.get_acknowledgment_time(self.lane) >= Some(end_time) {
-            self.watchdog.record_progress(end_time);
+    pub fn record_link_stall_end(&mut self, end_time: StallEnd, progress: &SiteProgress) {
+        if progress.get_acknowledgment_time(self.lane) >= Some(end_time.earliest_time) {
+            self.watchdog.record_progress(end_time.latest_time);
         }
     }
 
@@ -215,12 +233,24 @@ mod tests {
             let (mut pair, mut progress) = (LaneWatchdog::new(Time(0), Lane::Bulk), SiteProgress::default());
             (1..=10).for_each(|second| pair.watchdog.record_heard_time(create_time(1000 * second)));
             progress.record_acknowledgment(create_time(acknowledgment_milliseconds), lane);
-            pair.record_link_stall_end(create_time(8000), &progress);
+            pair.record_link_stall_end(StallEnd::new(create_time(8000), None), &progress);
             pair.watchdog.get_stall_duration().as_secs()
         };
         assert_eq!(measure_stall(8100, Lane::Bulk), 2);
         assert_eq!(measure_stall(7900, Lane::Bulk), 10);
         assert_eq!(measure_stall(8100, Lane::Control), 10);
+    }
+
+    #[test]
+    fn rank_that_has_missed_a_gap_restarts_its_pairs_after_any_acknowledgment_since_its_outage() {
+        let stall_seconds = [7900, 900].map(|acknowledgment_milliseconds| {
+            let (mut pair, mut progress) = (LaneWatchdog::new(Time(0), Lane::Bulk), SiteProgress::default());
+            (1..=10).for_each(|second| pair.watchdog.record_heard_time(create_time(1000 * second)));
+            progress.record_acknowledgment(create_time(acknowledgment_milliseconds), Lane::Bulk);
+            pair.record_link_stall_end(StallEnd::new(create_time(8000), Some(create_time(1000))), &progress);
+            pair.watchdog.get_stall_duration().as_secs()
+        });
+        assert_eq!(stall_seconds, [2, 10]);
     }
 
     #[test]

@@ -15,6 +15,7 @@ mod limit;
 mod pacer;
 mod padding;
 mod peer;
+mod queue_monitor;
 mod rate;
 mod reporting;
 mod route_test;
@@ -34,6 +35,7 @@ use self::estimate::LinkEstimate;
 use self::limit::LimitMeter;
 pub use self::limit::RateLimit;
 pub(crate) use self::peer::{PathCost, Peer};
+use self::queue_monitor::QueueMonitor;
 pub(crate) use self::reporting::LocalState;
 use self::reporting::Reporter;
 use self::sender::BulkSender;
@@ -54,12 +56,14 @@ use super::timers::Timer;
 use crate::wire::handshake::{RelayIdentity, decode_answer};
 use crate::wire::hop::{PeerHeartbeat, PeerMessage, RouteMessage, SlotReports};
 use crate::wire::routed::{JOIN_RUN_ID, PROBING_FAILURE_COUNT, Route};
-use crate::{ConnectError, ConnectionId, Frame, Lane, Refusal, Time, TransportSample, WireError};
+use crate::{Action, ConnectError, ConnectionId, Frame, Lane, Refusal, Time, TransportSample, WireError};
 
 /// The longest interval between two checks of the timeouts.
 const CHECK_INTERVAL: Duration = Duration::from_millis(50);
 /// A fast link is overloaded if no heartbeat is echoed within this time and four round trips.
 const FEEDBACK_TIMEOUT: Duration = Duration::from_secs(1);
+/// After this time and two round trips without an echo, a queue may have formed. No connection has been replaced by then.
+const QUEUE_SUSPICION_TIMEOUT: Duration = Duration::from_millis(200);
 /// The messages of a probe take longer than this below about 400 kbps.
 const MAX_FAST_PROBE_DELAY: Duration = Duration::from_millis(8);
 /// A link that stays slow measures the round trip of a probe at least at this interval.
@@ -101,6 +105,7 @@ pub(crate) struct SiteLink {
     limit_meter: LimitMeter,
     source_windows: SourceWindows,
     successor_probes: SuccessorProbes,
+    queue_monitor: QueueMonitor,
 }
 
 impl SiteLink {
@@ -122,6 +127,7 @@ impl SiteLink {
             limit_meter: LimitMeter::default(),
             source_windows: SourceWindows::default(),
             successor_probes: SuccessorProbes::default(),
+            queue_monitor: QueueMonitor::default(),
         }
     }
 
@@ -294,6 +300,21 @@ impl SiteLink {
         if sample.tcp.is_none() {
             self.transport.record_udp_packets(counts);
         }
+    }
+
+    /// Records input on a socket that has outlived its connection.
+    pub fn record_late_input(&mut self, now: Time, id: ConnectionId) {
+        self.queue_monitor.record_progress(now, id);
+    }
+
+    /// Records a sample of such a socket.
+    pub fn record_late_sample(&mut self, now: Time, id: ConnectionId, sample: TransportSample) {
+        sample.tcp.inspect(|tcp| self.queue_monitor.record_acknowledged_bytes(now, id, tcp.acknowledged_bytes));
+    }
+
+    /// See [`QueueMonitor::get_drain_time`].
+    pub fn get_queue_drain_time(&self) -> Option<Time> {
+        self.queue_monitor.get_drain_time()
     }
 
     pub fn record_held_input(&mut self, id: ConnectionId, relay: usize, held_bytes: u64) {
@@ -548,6 +569,7 @@ impl SiteLink {
 
     /// Updates the state, and maintains the connections that it calls for.
     pub fn run_timers(&mut self, now: Time, context: &mut Context, prober: &mut Prober, is_any_overloaded: bool) {
+        self.monitor_queue(now, context, prober);
         self.estimate.record_probe_round_trip(prober.get_round_trip_time(self.site));
         self.update_state(now, context, prober, is_any_overloaded);
         let change_time = self.state.get_change_time();
@@ -610,6 +632,17 @@ impl SiteLink {
         context.timers.schedule_timer(Timer::Links, now + CHECK_INTERVAL);
     }
 
+    /// Only a fast link has enough in flight for a long queue.
+    fn monitor_queue(&mut self, now: Time, context: &mut Context, prober: &Prober) {
+        let heard_time = self.echo_time.max(prober.get_own_answered_time(self.site).unwrap_or_default());
+        self.queue_monitor.run_timers(now, context, heard_time);
+        let timeout = QUEUE_SUSPICION_TIMEOUT + 2 * prober.get_base_round_trip_time(self.site);
+        if self.state.get_state() == LinkState::Fast && now - heard_time > timeout {
+            let ids = self.peers.iter().flat_map(|peer| peer.get_connections().iter_tcp_control_ids());
+            self.queue_monitor.retain_sockets(now, context, ids);
+        }
+    }
+
     fn update_state(&mut self, now: Time, context: &mut Context, prober: &mut Prober, is_any_overloaded: bool) {
         let mut live_peers = self.peers.iter().filter(|peer| peer.is_live()).peekable();
         let are_peers_slow = live_peers.peek().is_some() && live_peers.all(Peer::is_rate_low);
@@ -632,6 +665,12 @@ impl SiteLink {
         };
         let previous_state = self.state.get_state();
         let needs_reset = self.state.update_state(now, observation);
+        let is_down = self.state.get_state() == LinkState::Down;
+        if is_down != (previous_state == LinkState::Down) {
+            self.peers
+                .iter()
+                .for_each(|peer| context.table.push_action(Action::ReportOutage { relay: peer.get_relay(), is_down }));
+        }
         if needs_reset {
             self.peers.iter_mut().for_each(|peer| peer.reset_connections(now, context));
             prober.reset_full_size_probes(context, self.site);

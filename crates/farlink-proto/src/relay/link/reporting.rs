@@ -130,6 +130,8 @@ impl Reporter<'_> {
             echo_time: session.get_echo(),
             is_draining: local.is_draining,
             delivery_state: local.delivery_state,
+            has_lost_name: self.context.has_lost_name,
+            has_found_successor: peer.has_successor(),
             has_acknowledged_drain: peer.is_draining() && !peer.get_streams().has_payload(),
             is_slow: estimate.is_slow(),
             is_rate_low: estimate.is_slow() && estimate.is_rate_low(),

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use crate::Time;
 use crate::relay::context::Context;
+use crate::summary::MIN_EXACT_FRAME_COUNT;
 use crate::wire::hop::RANK_HEARTBEAT_INTERVAL;
 
 /// In bytes per second, for the ranks of one run from all relays of their site: the frames of exact heard times, and the
@@ -18,9 +19,6 @@ const PUSH_SPACING: Duration = Duration::from_micros(50);
 const LONG_STATUS_LENGTH: usize = 1 << 10;
 /// Long pushes may use the budget of this much time at once.
 const BURST_DURATION: Duration = Duration::from_secs(1);
-/// Whatever it costs, a rank gets exact times this often in a `failure_timeout`. They tell the silent ranks from the others
-/// that share their lower bound.
-const MIN_FRAME_COUNT: u32 = 4;
 /// The fractional parts of its multiples are evenly spread.
 const GOLDEN_RATIO: f64 = 1.618_033_988_75;
 
@@ -47,7 +45,7 @@ impl StatusBudget {
         let min_interval =
             (length * rank_count * context.job.sites[context.site].relays.len()) as f64 / HEARD_TIME_RATE;
         // The boundaries of the longest interval are boundaries of every other, so a changing length skips no rank.
-        let max_interval = (context.job.failure_timeout / MIN_FRAME_COUNT).as_secs_f64();
+        let max_interval = (context.job.failure_timeout / MIN_EXACT_FRAME_COUNT).as_secs_f64();
         let interval = max_interval / (max_interval / min_interval).log2().floor().max(0.0).exp2();
         // The ranks take turns.
         let offset = (f64::from(rank + context.relay as u32) * GOLDEN_RATIO).fract() * max_interval;

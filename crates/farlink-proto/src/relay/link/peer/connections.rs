@@ -51,6 +51,10 @@ impl PeerConnections {
         self.controls.iter().map(|control| control.id)
     }
 
+    pub fn iter_tcp_control_ids(&self) -> impl Iterator<Item = ConnectionId> + '_ {
+        self.controls.iter().filter(|control| !control.uses_udp).map(|control| control.id)
+    }
+
     pub fn has_inbound_control(&self) -> bool {
         self.controls.iter().any(|control| control.is_inbound)
     }

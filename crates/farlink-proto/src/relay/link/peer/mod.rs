@@ -67,6 +67,8 @@ pub(crate) struct Peer {
     connections: PeerConnections,
     session: Session,
     succession: Succession,
+    /// When a probe reached a process that is preferred to the connected one.
+    successor_time: Option<Time>,
     pub(super) schedule: HeartbeatSchedule,
     /// Since when the peer has been heard without a silence.
     live_since: Option<Time>,
@@ -97,6 +99,7 @@ impl Peer {
             connections: PeerConnections::new(relay),
             session: Session::default(),
             succession: Succession::default(),
+            successor_time: None,
             schedule: HeartbeatSchedule::default(),
             live_since: None,
             quarantine_end: None,
@@ -160,6 +163,15 @@ impl Peer {
 
     pub fn is_draining(&self) -> bool {
         self.session.get_heartbeat().is_some_and(|heartbeat| heartbeat.is_draining)
+    }
+
+    pub(super) fn has_successor(&self) -> bool {
+        self.successor_time.is_some()
+    }
+
+    /// Returns whether the peer has left this relay for another process with its name.
+    pub fn has_left_for_successor(&self) -> bool {
+        !self.is_live() && self.session.get_heartbeat().is_some_and(|heartbeat| heartbeat.has_found_successor)
     }
 
     fn is_isolated(&self) -> bool {
@@ -276,8 +288,8 @@ impl Peer {
 
     /// Returns whether to use the report of the process `identity`, which has answered a probe.
     ///
-    /// If the peer's address leads to a preferred second process, this closes the connections, so that new ones reach it.
-    /// That process may be unable to dial.
+    /// If the peer's address leads to a preferred second process, the connections close, so that new ones reach it.
+    /// Neither process may be able to dial, so a heartbeat first tells the connected one to release its ranks.
     pub(super) fn admit_probed_process(
         &mut self,
         now: Time,
@@ -295,7 +307,8 @@ impl Peer {
         let is_successor =
             is_second_process && is_dialed && self.succession.prefers_process(now, identity, self.is_serving_ranks());
         if is_successor {
-            self.reset_connections(now, context);
+            self.successor_time.get_or_insert(now);
+            self.schedule.request_heartbeat(now);
             context.timers.schedule_timer(Timer::Links, now);
         }
         !is_second_process || is_successor
@@ -352,7 +365,7 @@ impl Peer {
             context.invalidate_routes();
         }
         if self.connections.take_disconnection() {
-            (self.is_unverified, self.has_padding_stall) = (true, false);
+            (self.is_unverified, self.has_padding_stall, self.successor_time) = (true, false, None);
             self.suspect_peer(now, context);
             if self.may_have_lost_frames(now) {
                 context.record_disruption();
@@ -425,6 +438,7 @@ impl Peer {
         if !context.clock.is_reading_backlog() {
             self.session.set_echo(heartbeat.timestamp.sender_time);
         }
+        self.succession.set_name_lost(heartbeat.has_lost_name);
         self.has_fast_path = estimate.estimate_capacity() > MIN_FAST_PATH_CAPACITY;
         let mut confirmation = self.connections.streams.confirm_bytes(now, &heartbeat);
         confirmation.releases.drain(..).for_each(|action| context.table.push_action(action));
@@ -505,6 +519,10 @@ impl Peer {
     pub(super) fn check_silence(&mut self, now: Time, context: &mut Context, estimate: &LinkEstimate) -> [bool; 2] {
         if self.quarantine_end.take_if(|end| *end <= now).is_some() {
             context.invalidate_routes();
+        }
+        let echo_time = self.session.get_heartbeat().and_then(|heartbeat| heartbeat.echo_time);
+        if self.has_successor() && echo_time > self.successor_time {
+            self.reset_connections(now, context);
         }
         let response_time = self.estimate_response_time(estimate);
         let (silence, bulk_silence) = (self.connections.measure_silence(now), now - self.bulk_input_time);

@@ -18,6 +18,7 @@ fn bytes_that_tcp_does_not_hold_back_are_no_shortage() {
         streams.send_frame(Time(0), &mut context, connection, create_padding(400_000), None);
         for buffer_wait in [0, wait_milliseconds].map(Duration::from_millis) {
             let tcp = Some(TcpSample {
+                acknowledged_bytes: 0,
                 congestion_window: 100_000,
                 has_window_scaling: true,
                 has_unsent_bytes,
@@ -50,6 +51,7 @@ fn one_fast_stream_shows_spare_streams_until_it_is_old_or_packets_are_lost() {
     assert!(!transport.has_spare_streams(100, 1e9));
     for delivery_rate in [40_000_000, 10_000_000] {
         transport.record_tcp_sample(Some(TcpSample {
+            acknowledged_bytes: 0,
             congestion_window: 2_000_000,
             has_window_scaling: true,
             has_unsent_bytes: true,
@@ -102,6 +104,7 @@ fn loss_based_tcp_has_long_chunks_only_with_large_windows_and_without_losses() {
             streams.send_frame(Time(0), &mut context, connection, create_padding(400_000), None);
         }
         let tcp = Some(TcpSample {
+            acknowledged_bytes: 0,
             congestion_window,
             has_window_scaling: true,
             has_unsent_bytes: false,
