@@ -265,6 +265,9 @@ Decisions:
 - [A short outage after the join ended the campaign](bug-attempts-without-backoff.md)
 - [`launch` killed the checkpoint of a model that handles errors](bug-launch-kills-a-checkpoint.md)
 - [The loss of a batch host ended the example's chain](bug-lost-batch-host-ends-the-chain.md)
+- [The example gave up healthy nodes after a restart of Slurm's controller](bug-refused-step-counts-as-a-dead-node.md)
+- [The first launch after an upgrade discarded a supplied checkpoint](bug-upgrade-discards-a-supplied-checkpoint.md)
+- [`status` showed a success after launches that had stopped with status 6](bug-status-after-a-launch-without-a-checkpoint.md)
 - [A refused launch stopped a running campaign](bug-refused-launch-stops-a-campaign.md)
 - [A short listing, or a supplied checkpoint, led to a discard](bug-short-listing-discards.md)
 - [The next launch deleted the final checkpoint after a silent rank](bug-discard-after-a-silent-rank.md)

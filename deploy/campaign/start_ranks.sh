@@ -16,10 +16,14 @@ query_slurm() {
   return 1
 }
 
-# Prints those of the nodes on standard input that cannot start a step within 10 s.
+# Prints those of the nodes on standard input that cannot start a step within 10 s. A controller that has just restarted
+# refuses steps at once, so a test that fails before its timeout is repeated.
 list_dead_nodes() {
-  xargs --no-run-if-empty --max-procs 32 --max-args 1 sh -c \
-    'timeout --signal KILL 10 srun --mpi none --nodelist "$0" --nodes 1 --ntasks 1 true < /dev/null || echo "$0"'
+  xargs --no-run-if-empty --max-procs 32 --max-args 1 sh -c 'for delay in 3 9 0; do
+    timeout --signal KILL 10 srun --mpi none --nodelist "$0" --nodes 1 --ntasks 1 true < /dev/null && exit
+    [ $? != 137 ] || break
+    sleep $delay
+  done; echo "$0"'
 }
 
 # Other steps keep their processors: that of watch_batch_host.sh, and one that includes a dead node.

@@ -13,7 +13,7 @@ use crate::selection::Selection;
 /// A copy of `FARLINK_LABEL`. Open MPI's `mpirun` exports only variables with this prefix to other nodes by default.
 pub const FORWARDED_LABEL_VARIABLE: &str = "OMPI_FARLINK_LABEL";
 
-/// The label of the failed start that a launch reports if the relays refuse it. No rank has it.
+/// The label of the failed start that a launch reports if the relays refuse it, or it finds no checkpoint. No rank has it.
 pub const REFUSED_LAUNCH_LABEL: &str = "refused-launch";
 
 /// Bounds `Observations::rollback_writers`, and so the notice of an offer.
@@ -238,10 +238,14 @@ impl History {
     }
 
     /// A checkpoint that appears after the seal keeps the origin of the last attempt, because it may only be listed late.
+    /// A record of release be13269d, which has no campaign id, cannot tell that attempt's checkpoints from the user's.
     pub(crate) fn may_be_supplied(&self, checkpoint: u64) -> bool {
         match self.find_origin(checkpoint) {
             Origin::Supplied => true,
-            Origin::Attempt { .. } => self.observations.is_sealed && !self.has_checkpoint(checkpoint),
+            Origin::Attempt { .. } => {
+                (self.observations.is_sealed || self.observations.campaign_id.is_none())
+                    && !self.has_checkpoint(checkpoint)
+            }
             Origin::Ambiguous => self.get_start_checkpoint() < checkpoint && checkpoint <= self.protected_checkpoint,
         }
     }

@@ -171,7 +171,8 @@ impl<'a> Survey<'a> {
             let supplied_checkpoint = self.inventories[site].supplied_checkpoint;
             let reason = if supplied_checkpoint > checkpoint {
                 format!(
-                    "has checkpoint {supplied_checkpoint}, which no attempt has written, and which one could overwrite"
+                    "has checkpoint {supplied_checkpoint}, which no attempt has written as far as its record shows, and \
+                     which one could overwrite"
                 )
             } else if is_rollback {
                 return None;

@@ -467,6 +467,38 @@ refused_launch_does_not_prevent_another_attempt() {
   expect_outcomes 0 '"outcome":"finished".*"attempt":2,'
 }
 
+stop_before_an_attempt_replaces_the_previous_success() {
+  start_launches -- ./finalize_ranks
+  expect_outcomes 0 '"outcome":"finished"'
+  wait_for_output '^HEALTHY: finished' farlink status
+  start_launches --list-checkpoints 'echo 20; [ "$FARLINK_SITE" = ocean ] || echo none' -- ./finalize_ranks
+  expect_outcomes 6 'must print one number a line'
+  wait_for_output '^FAILED: .*exit status: 6' farlink status
+  start_launches -- ./finalize_ranks
+  expect_outcomes 0 '"attempts":\[\{"attempt":2,[^{]*$'
+  wait_for_output '^HEALTHY: finished' farlink status
+}
+
+known_issue_check_does_not_count_a_waiting_launch() {
+  start_launch atmosphere -- ./finalize_ranks
+  wait_for_output 'waiting for the `farlink launch` of site ocean' cat atmosphere.log
+  sed -i -e '1i join_timeout = "3s"' -e '/^join_timeout/d' job.toml
+  expect_status 1 farlink check --site ocean --wait-for atmosphere
+  expect_output 'did not see .* start'
+}
+
+# Slurm's commands are mocks. Just after a restart of its controller, the first step fails at once.
+example_keeps_a_node_whose_first_step_is_refused() {
+  mkdir mocks nodes-7
+  echo node1 > nodes-7/used
+  printf '#!/bin/sh\n' > mocks/sinfo
+  printf '#!/bin/sh\necho node1\n' | tee mocks/squeue > mocks/scontrol
+  printf '#!/bin/sh\ncase $* in *farlink*) echo started ;; *) ! mkdir first 2> /dev/null && ! mkdir second 2> /dev/null ;; esac\n' > mocks/srun
+  chmod +x mocks/*
+  expect_status 0 env PATH="$PWD/mocks:$PATH" SLURM_JOB_ID=7 FARLINK_SILENT_RANKS= "$examples/start_ranks.sh" 1 2 ./model
+  expect_output '^started$'
+}
+
 bad_usage_is_refused() {
   expect_status 2 farlink launch --site ocean --record missing/record -- true
   expect_output 'choose another file with --record'

@@ -188,3 +188,11 @@ fn checkpoint_after_a_failed_link_may_last_until_a_restart_is_possible() {
         world.expect_outcome(Finished, "attempt 2");
     }
 }
+
+/// The sites should ask for successors. Slurm preempts a job with the same SIGTERM as `scancel`, and no launcher asks it why.
+#[test]
+fn known_issue_preemption_without_a_grace_time_ends_the_chain() {
+    let mut world = World::start_campaign(7, |world| world.set_time_limits(3600));
+    world.processes[0].launcher.as_mut().unwrap().handle_cancellation(world.now, "signal 15");
+    world.expect_outcome(Cancelled { site: 0 }, "signal 15");
+}

@@ -229,6 +229,16 @@ fn record_of_release_be13269d_continues_and_protects_its_supplied_checkpoint() {
     assert_eq!(world.list_start_checkpoints(), [40]);
 }
 
+/// That release has recorded no listing at the end of a launch, so the user may have supplied any later checkpoint.
+#[test]
+fn checkpoint_that_a_record_of_release_be13269d_lacks_is_not_discarded() {
+    let mut world = World::start_campaign(14, World::use_several_files);
+    world.signal_run(0);
+    world.sites.iter_mut().for_each(|site| site.record.observations = Default::default());
+    world.sites[0].disk.insert(50, Content::Initial);
+    world.expect_refusal("has checkpoint 50, which no attempt has written");
+}
+
 impl World {
     /// Returns the checkpoint of the attempt with `number`, once its ranks have joined.
     pub fn run_until_start(&mut self, number: u64) -> u64 {

@@ -144,8 +144,12 @@ pub fn run_command(mut arguments: Arguments) -> anyhow::Result<ExitCode> {
     let outcome = driver.run_campaign()?;
     let attempts = std::mem::take(&mut driver.attempts);
     let early_relays = driver.relays.list_early_relays();
+    let summary = Summary { attempts, early_relays, ..Summary::from_outcome(&job, site, &outcome) };
+    if summary.attempts.is_empty() && outcome.kind == OutcomeKind::NoCheckpoint {
+        driver.relays.report_failed_start(summary.exit_status, summary.message);
+    }
     record.release_lock();
-    print_summary(&Summary { attempts, early_relays, ..Summary::from_outcome(&job, site, &outcome) }, arguments.json)
+    print_summary(&summary, arguments.json)
 }
 
 fn print_summary(summary: &Summary, is_json: bool) -> anyhow::Result<ExitCode> {

@@ -99,17 +99,22 @@ impl RelayClients {
             Some([error, ..]) => {
                 let message =
                     format!("every relay of the site refuses this launch: {}", error.describe_error(&self.job));
-                let label = Some(REFUSED_LAUNCH_LABEL.parse().expect("the label is short and printable"));
-                let launch = Launch { id: rand::random(), submission: None, label, age: Duration::ZERO };
-                let request =
-                    OperatorRequest::ReportInvalidLaunch { status: format!("exit status: 1; {message}"), launch };
-                let client = OperatorClient::new(&self.job, &self.secret, REQUEST_TIMEOUT);
-                for relay in self.first_relay..self.first_relay + self.states.len() {
-                    client.send_report(relay, Network::Lan, request.clone());
-                }
+                self.report_failed_start(1, &message);
                 anyhow::bail!(message)
             }
             _ => Ok(()),
+        }
+    }
+
+    /// Makes `farlink status` show that this launch exits with `exit_status`, without an attempt.
+    pub fn report_failed_start(&self, exit_status: u8, message: &str) {
+        let label = Some(REFUSED_LAUNCH_LABEL.parse().expect("the label is short and printable"));
+        let launch = Launch { id: rand::random(), submission: None, label, age: Duration::ZERO };
+        let request =
+            OperatorRequest::ReportInvalidLaunch { status: format!("exit status: {exit_status}; {message}"), launch };
+        let client = OperatorClient::new(&self.job, &self.secret, REQUEST_TIMEOUT);
+        for relay in self.first_relay..self.first_relay + self.states.len() {
+            client.send_report(relay, Network::Lan, request.clone());
         }
     }
 
