@@ -268,6 +268,7 @@ Decisions:
 - [The example gave up healthy nodes after a restart of Slurm's controller](bug-refused-step-counts-as-a-dead-node.md)
 - [The first launch after an upgrade discarded a supplied checkpoint](bug-upgrade-discards-a-supplied-checkpoint.md)
 - [`status` showed a success after launches that had stopped with status 6](bug-status-after-a-launch-without-a-checkpoint.md)
+- [An interrupted discard stopped the next launch](bug-interrupted-discard-stops-a-launch.md)
 - [A refused launch stopped a running campaign](bug-refused-launch-stops-a-campaign.md)
 - [A short listing, or a supplied checkpoint, led to a discard](bug-short-listing-discards.md)
 - [The next launch deleted the final checkpoint after a silent rank](bug-discard-after-a-silent-rank.md)

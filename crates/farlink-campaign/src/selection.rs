@@ -266,7 +266,10 @@ impl<'a> Survey<'a> {
                 _ => (MAX_LEAD_INTERVALS + offer.max_lag_count) * self.count_interval_checkpoints(other),
             };
             let &&(number, origin) = later.last()?;
-            if Some(origin) == completed_origin {
+            // A launch may have discarded it, because a third site lacks it, and have ended before its attempt.
+            if self.known[site].contains(&(number, origin)) {
+                None
+            } else if Some(origin) == completed_origin {
                 Some(format!("has completed its last attempt without checkpoint {number}, which another site lists"))
             } else {
                 (later.len() > max_count)

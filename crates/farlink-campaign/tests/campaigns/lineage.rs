@@ -112,6 +112,21 @@ fn failure_after_the_success_of_a_site_without_a_last_checkpoint_restarts() {
     assert_eq!(world.list_start_checkpoints(), [0, 50]);
 }
 
+/// The second site has succeeded. A launch has discarded its last checkpoint, and was cancelled before the other sites' discards.
+#[test]
+fn interrupted_discard_after_the_success_of_one_site_stops_no_launch() {
+    let mut world = World::start_campaign(1, |world| {
+        world.use_several_files();
+        world.sites[0].settings.max_attempts = 1;
+    });
+    world.kill_during_checkpoint(0, 2, LAST_STEP);
+    world.expect_outcome(SiteFailed { site: 2 }, "--max-attempts (1)");
+    world.sites[1].disk.remove(&LAST_STEP).unwrap();
+    world.submit_all_sites();
+    world.expect_outcome(Finished, "attempt 2");
+    assert_eq!(world.list_start_checkpoints(), [0, LAST_STEP - 5]);
+}
+
 #[test]
 fn rollback_needs_the_removal_at_every_site_and_discards_partial_files() {
     let mut world = World::start_campaign(1, |world| {

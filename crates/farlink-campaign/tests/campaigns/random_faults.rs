@@ -215,3 +215,10 @@ fn irregular_campaign_with_late_writers_finishes_from_matching_checkpoints() {
         assert!(!outcomes.contains(&OutcomeKind::NoCheckpoint), "{outcomes:?}");
     }
 }
+
+#[test]
+fn known_issue_cancellation_after_the_discard_of_an_unrecorded_checkpoint_stops_the_next_launch() {
+    let faults = [&RECOVERABLE_FAULTS[..], &[Fault::BreakListing; 6]].concat();
+    let outcomes = run_configured_campaign(979, &faults, start_irregular_campaign);
+    assert!(outcomes.contains(&OutcomeKind::NoCheckpoint), "{outcomes:?}");
+}
