@@ -328,6 +328,22 @@ fn member_sends_only_a_window_of_operands_before_its_site_has_entered_a_reductio
     assert_eq!(send_count, 17);
 }
 
+/// Correct: a rank holds about one operand, whatever the number of members.
+#[test]
+fn known_issue_deferred_reduction_receives_the_operand_of_every_member() {
+    const WORD_COUNT: usize = 1000;
+    let job = Job::create_two_sites(8);
+    let operand = job.encode_words(1, &generate_words(1, 0, WORD_COUNT)).data;
+    let schedule = job.get_participant(1).plan_all_reduce(operand, &describe_reduction(true, true));
+    let mut executor = Executor::<String>::new(schedule, 0, ByteOrder::Little);
+    let lengths = std::iter::from_fn(|| executor.poll_action(None)).map(|action| match action {
+        Action::Receive { expected_length, .. } => expected_length,
+        Action::Send { .. } => 0,
+    });
+    let operand_count = lengths.sum::<usize>() / (8 * WORD_COUNT);
+    assert!(operand_count >= 15, "{operand_count} operands");
+}
+
 #[test]
 fn reduce_scatter_delivers_each_members_part() {
     check_reductions(true, |job, reduction, word_count, get_operand| {
