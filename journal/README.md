@@ -169,7 +169,7 @@ Bugs:
 - [150,000 posted receives deadlocked at the envelope limit](bug-many-posted-receives.md)
 - [Short site-local sends need a rendezvous beside unreceived fields](bug-no-push-credit-beside-fields.md)
 - [Each path had its own `receive_buffer`, and a local message could use only 2/3 of it](bug-one-receive-buffer.md)
-- [Copies for another site made a site-local send wait during an outage](bug-outage-fills-send-buffer.md)
+- [Copies for another site make a site-local send wait during an outage](bug-outage-fills-send-buffer.md)
 - [Each cancellation of a long send kept an envelope at its receiver](bug-cancellation-leaks-an-envelope.md)
 - [A scan kept one operand for each round](bug-scan-keeps-an-operand-for-each-round.md)
 - [Probes and posted receives behind the envelope limit were slow](bug-slow-probes-at-envelope-limit.md)

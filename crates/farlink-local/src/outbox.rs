@@ -253,8 +253,7 @@ impl Outbox {
         if std::mem::replace(&mut copy.written_length, message.offset) != message.offset {
             return CopyProgress::Postponed;
         }
-        let Some(charge) = copy.charge.take().or_else(|| budgets.try_charge_local_copy(length, copy.is_blocking))
-        else {
+        let Some(charge) = copy.charge.take().or_else(|| budgets.try_charge_copy(length, copy.is_blocking)) else {
             return CopyProgress::Postponed;
         };
         let start = copy.bytes.len();

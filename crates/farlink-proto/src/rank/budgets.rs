@@ -1,7 +1,7 @@
 //! The budgets that the wide-area path and the local path of a rank share, and the receiver's side of envelope credit.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering};
+use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering};
 
 use farlink_config::Job;
 
@@ -36,10 +36,6 @@ pub struct MessageBudgets {
     pub receive_budget: ReceiveBudget,
     send_buffer: u64,
     copied_bytes: AtomicU64,
-    /// The part of `copied_bytes` for destinations at this site.
-    local_copied_bytes: AtomicU64,
-    /// Whether an outage keeps a copy for another site from being acknowledged.
-    has_outage: AtomicBool,
     /// The copies of transmitted blocking sends that do not count in `copied_bytes`, their current limit, and its maximum.
     in_flight_bytes: AtomicU64,
     in_flight_limit: AtomicU64,
@@ -73,8 +69,6 @@ impl MessageBudgets {
             receive_budget: ReceiveBudget::new(capacity),
             send_buffer: job.get_base_send_buffer(),
             copied_bytes: AtomicU64::new(0),
-            local_copied_bytes: AtomicU64::new(0),
-            has_outage: AtomicBool::new(false),
             in_flight_bytes: AtomicU64::new(0),
             in_flight_limit: AtomicU64::new(0),
             max_in_flight_limit: 0,
@@ -165,7 +159,7 @@ impl MessageBudgets {
         self.try_add_in_flight_bytes(byte_count).then(|| CopyCharge {
             budgets: self.clone(),
             byte_count,
-            kind: CopyKind::InFlight,
+            is_in_flight: true,
         })
     }
 
@@ -179,33 +173,6 @@ impl MessageBudgets {
         self.try_charge_bytes(self.compute_charge(length), may_use_reserve)
     }
 
-    /// Like [`try_charge_copy`](Self::try_charge_copy), for a destination at this site. During an outage, the copies for
-    /// other sites do not count against it.
-    pub fn try_charge_local_copy(self: &Arc<Self>, length: u64, may_use_reserve: bool) -> Option<CopyCharge> {
-        let byte_count = self.compute_charge(length);
-        let mut charge = self.try_charge_bytes(byte_count, may_use_reserve).or_else(|| {
-            // Only the local path adds to `local_copied_bytes`, under its lock.
-            let used_bytes = self.local_copied_bytes.load(Ordering::Relaxed);
-            let fits = fits_budget(self.send_buffer, used_bytes, byte_count, may_use_reserve);
-            (fits && self.has_outage.load(Ordering::Relaxed)).then(|| {
-                self.copied_bytes.fetch_add(byte_count, Ordering::Relaxed);
-                self.adopt_charge(length)
-            })
-        })?;
-        self.local_copied_bytes.fetch_add(byte_count, Ordering::Relaxed);
-        charge.kind = CopyKind::Local;
-        Some(charge)
-    }
-
-    /// Returns whether a copy for another site uses the base `send_buffer`.
-    pub(crate) fn has_wide_area_copies(&self) -> bool {
-        self.get_base_copied_bytes() > self.local_copied_bytes.load(Ordering::Relaxed)
-    }
-
-    pub(crate) fn set_outage(&self, has_outage: bool) {
-        self.has_outage.store(has_outage, Ordering::Relaxed);
-    }
-
     #[inline]
     fn compute_charge(&self, length: u64) -> u64 {
         // A message of exactly `send_buffer` bytes fits too.
@@ -214,14 +181,14 @@ impl MessageBudgets {
 
     /// Returns the charge that a [`CopyReservation`] has given up for a copy of `length` bytes.
     pub(crate) fn adopt_charge(self: &Arc<Self>, length: u64) -> CopyCharge {
-        CopyCharge { budgets: self.clone(), byte_count: self.compute_charge(length), kind: CopyKind::WideArea }
+        CopyCharge { budgets: self.clone(), byte_count: self.compute_charge(length), is_in_flight: false }
     }
 
     fn try_charge_bytes(self: &Arc<Self>, byte_count: u64, may_use_reserve: bool) -> Option<CopyCharge> {
         let add_charge =
             |used| fits_budget(self.send_buffer, used, byte_count, may_use_reserve).then(|| used + byte_count);
         self.copied_bytes.fetch_update(Ordering::Relaxed, Ordering::Relaxed, add_charge).ok()?;
-        Some(CopyCharge { budgets: self.clone(), byte_count, kind: CopyKind::WideArea })
+        Some(CopyCharge { budgets: self.clone(), byte_count, is_in_flight: false })
     }
 }
 
@@ -239,22 +206,14 @@ impl Drop for OutstandingSend {
 pub struct CopyCharge {
     budgets: Arc<MessageBudgets>,
     byte_count: u64,
-    kind: CopyKind,
-}
-
-#[derive(PartialEq, Eq)]
-enum CopyKind {
-    Local,
-    WideArea,
-    /// It counts in `in_flight_bytes` instead of `copied_bytes`.
-    InFlight,
+    is_in_flight: bool,
 }
 
 impl CopyCharge {
     /// Frees the copy's part of the base `send_buffer`, if it fits the limit from [`MessageBudgets::follow_link`].
     pub(crate) fn try_move_in_flight(&mut self) {
-        if self.kind == CopyKind::WideArea && self.budgets.try_add_in_flight_bytes(self.byte_count) {
-            self.kind = CopyKind::InFlight;
+        if !self.is_in_flight && self.budgets.try_add_in_flight_bytes(self.byte_count) {
+            self.is_in_flight = true;
             self.budgets.copied_bytes.fetch_sub(self.byte_count, Ordering::Relaxed);
         }
     }
@@ -262,11 +221,7 @@ impl CopyCharge {
 
 impl Drop for CopyCharge {
     fn drop(&mut self) {
-        if self.kind == CopyKind::Local {
-            self.budgets.local_copied_bytes.fetch_sub(self.byte_count, Ordering::Relaxed);
-        }
-        let sum =
-            if self.kind == CopyKind::InFlight { &self.budgets.in_flight_bytes } else { &self.budgets.copied_bytes };
+        let sum = if self.is_in_flight { &self.budgets.in_flight_bytes } else { &self.budgets.copied_bytes };
         sum.fetch_sub(self.byte_count, Ordering::Relaxed);
     }
 }

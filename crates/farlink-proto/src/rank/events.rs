@@ -209,7 +209,6 @@ impl RankEngine {
                 self.connections.run_timer(now, &mut self.timers);
                 self.handle_connection_losses(now);
                 self.pairs.retry_copies();
-                self.liveness.iter().for_each(|liveness| self.pairs.report_outage(now, liveness));
                 self.pairs.retry_deferred_messages(now);
                 self.receiver.retry_held_messages(&mut self.pairs);
                 // The join depends on the connections' errors, and the stall watchdogs on the heard times.

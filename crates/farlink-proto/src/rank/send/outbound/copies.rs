@@ -5,14 +5,9 @@ use std::collections::VecDeque;
 use super::source::{CopyTask, Source};
 use super::{MAX_COPYING_BACKLOG, Message, Outbound};
 use crate::rank::api::SendMode;
-use crate::rank::membership::failure_detector::MAX_HEALTHY_AGE;
-use crate::rank::membership::liveness::Liveness;
-use crate::rank::pair::Pair;
 use crate::rank::pair_table::PairTable;
 use crate::rank::resources::{PairResources, SMALL_MESSAGE_LENGTH};
 use crate::rank::task::{MIN_TASK_LENGTH, Work};
-use crate::wire::routed::PROBING_FAILURE_COUNT;
-use crate::{Lane, Time};
 
 /// After the last chunk is transmitted, an unacknowledged remainder up to this length is copied, which completes
 /// the send half a round trip before the acknowledgment could.
@@ -122,17 +117,6 @@ impl Outbound {
 }
 
 impl PairTable {
-    /// Tells the local path whether messages to other sites wait for an outage or a payload stall to end.
-    pub fn report_outage(&self, now: Time, liveness: &Liveness) {
-        let is_cut_off = |(peer, pair): (u32, &Pair)| {
-            pair.outbound.has_messages()
-                && (now - liveness.find_path_heard_time(peer) > 2 * MAX_HEALTHY_AGE
-                    || pair.get_failure_count(Lane::Bulk) >= PROBING_FAILURE_COUNT)
-        };
-        let budgets = &self.resources.budgets;
-        budgets.set_outage(budgets.has_wide_area_copies() && self.iter_pairs().any(is_cut_off));
-    }
-
     /// Copies the first waiting blocking sends once `send_buffer` has room, so that their callers need not wait for a round trip.
     pub fn resume_copies(&mut self) {
         while !self.resources.uncopied_sends.is_empty()

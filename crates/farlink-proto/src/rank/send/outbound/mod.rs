@@ -180,10 +180,6 @@ impl Outbound {
         (self.compressible_count == 0 || self.messages[&sequence].pipeline.is_none()).then_some(length)
     }
 
-    pub fn has_messages(&self) -> bool {
-        !self.messages.is_empty()
-    }
-
     pub fn has_queued_envelopes(&self) -> bool {
         !self.envelope_queue.is_empty()
     }
