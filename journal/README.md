@@ -340,6 +340,7 @@ Bugs:
 - [Under Hydra, the ranks beside a crashed one were only silent](bug-hydra-kills-the-site.md)
 - [Under Hydra, another site lost the code of `MPI_Abort`](bug-hydra-replaces-abort-code.md)
 - [MPICH's `mpiexec` exited with 0 after a signal](bug-hydra-status-after-a-signal.md)
+- [After a signal, Hydra's kill could lose an exit report](bug-kill-during-the-exit-report.md)
 - [A name server outage hid an exit](bug-lost-exit-report.md)
 - [A rank behind a script outlived its `exec`](bug-rank-outlives-exec.md)
 - [SIGTERM for `exec` left a rank behind a script alive](bug-rank-outlives-terminated-script.md)

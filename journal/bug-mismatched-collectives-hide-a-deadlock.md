@@ -11,6 +11,7 @@ id and of the number of constructors on that parent, so it needs no message. The
 
 **Rejected, without a trial.** Requiring all members to be in the same call. One that has left a long `MPI_Win_fence` for the next barrier would then make the others look blocked.
 
-**Cost.** About 5 bytes in such a report, and a table entry for each communicator.
+**Cost.** About 5 bytes in such a report, and a table entry for each communicator. In five alternating runs on a busy machine, with other changes included, the median of a native
+barrier of one rank went from 59 to 86 ns; the earlier runs ranged from 39 to 112 ns.
 
 **Tests.** `mismatched_site_local_collectives_are_a_deadlock`, and `long_native_barrier_on_a_duplicate_is_no_deadlock`.

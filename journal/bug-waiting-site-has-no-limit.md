@@ -16,7 +16,8 @@ has waited for `checkpoint_timeout`. Error handlers, other threads and the membe
 | The same, extended by writes to files | A loop that logs would never end, and a rank that computes for an hour would be killed |
 | Read the flag of each poll | A probe that keeps finding an unwanted message would count as progress. A poll that completes a request follows a start, which counts |
 
-**Cost.** Each blocking call reads a shared flag twice, and each poll or start once; in a healthy run nothing writes them. Work that looks like waiting now has `checkpoint_timeout` instead of no limit, if all ranks of
+**Cost.** Each blocking call reads a shared flag twice, and each poll or start once; in a healthy run nothing writes them. In five alternating runs on a busy machine, with other changes included, the median of a native `MPI_Send` to
+`MPI_PROC_NULL` went from 21.0 to 22.5 ns, and that of `MPI_Test` from 12.4 to 16.4 ns; single runs differed by a factor of 2 to 3. Work that looks like waiting now has `checkpoint_timeout` instead of no limit, if all ranks of
 the site look so: a checkpoint inside an error handler or another callback, on a thread beside one that waits, or between polls.
 
 **Still open.** A blocking file call or a passive one-sided call is not tracked, so a rank in one never waits. Counting `MPI_File_write_all` would end the long checkpoints that this rule is meant to keep.

@@ -191,9 +191,12 @@ fn supervise_ranks(arguments: Arguments) -> anyhow::Result<(u8, Option<i32>)> {
         lock_files.iter().map(|path| CString::new(path.as_os_str().as_encoded_bytes())).collect::<Result<_, _>>()?;
     let handle_kill = || {
         let killed_ranks = join_markers.iter().zip(&lock_paths).filter_map(|((rank, marker), lock_path)| {
-            // The lock file is empty until the rank has finalized, or this process has reported it and revoked the file.
+            // The lock file is empty until the rank has finalized, or this process has revoked the file after a signal. Its
+            // own report may not have been sent by then.
+            let is_in_run = |record: RunRecord| matches!(record.stage, RunStage::Joined | RunStage::CallFailed);
             let is_in_job = read_join_marker(marker) == JoinStage::Joining
-                && fs::metadata(get_lock_path(marker)).is_ok_and(|metadata| metadata.len() == 0);
+                && (fs::metadata(get_lock_path(marker)).is_ok_and(|metadata| metadata.len() == 0)
+                    || outcome.read_record(*rank).is_ok_and(is_in_run));
             (orphans::kill_orphaned_rank(lock_path) && is_in_job).then_some(*rank)
         });
         reporter.report_killed_ranks(&Vec::from_iter(killed_ranks), supervisor_id);
@@ -215,7 +218,7 @@ fn supervise_ranks(arguments: Arguments) -> anyhow::Result<(u8, Option<i32>)> {
     }
     start.mark_complete();
 
-    thread::scope(|scope| {
+    let (exit_code, fatal_signal) = thread::scope(|scope| {
         let (mut fatal_signal, mut has_reported_preload) = (None, false);
         let report_exit =
             |rank, run_id| reporter.send_report(scope, rank, &OperatorRequest::ReportExitBehindScript { run_id, rank });
@@ -296,12 +299,14 @@ fn supervise_ranks(arguments: Arguments) -> anyhow::Result<(u8, Option<i32>)> {
             print_diagnostic("no relay answers the report that the program has got a signal, so the attempt fails");
         }
         let exit_code = outcome.wait_for_exit_code(&job, &secret, site, launch.has_launcher).max(is_signal_lost.into());
-        supervisor.handle_pending_signals()?;
-        if exit_code != 0 && proxy_child.is_some() && supervisor.has_any_signal {
-            supervisor.signals.detach_observer();
-        }
-        Ok((exit_code, fatal_signal))
-    })
+        anyhow::Ok((exit_code, fatal_signal))
+    })?;
+    // A detached signal observer reports no kill, so this follows the threads that send the reports.
+    supervisor.handle_pending_signals()?;
+    if exit_code != 0 && proxy_child.is_some() && supervisor.has_any_signal {
+        supervisor.signals.detach_observer();
+    }
+    Ok((exit_code, fatal_signal))
 }
 
 /// Refuses a `label` that replaces the one of `farlink launch`, which alone keeps the ranks of two attempts apart.
