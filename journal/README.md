@@ -218,6 +218,9 @@ Bugs:
 - [`MPI_Recv` succeeded with a half-written buffer when its sender died](bug-direct-receive-from-a-dead-sender.md)
 - [Under MPICH 5 with libfabric, a burst of packets blocked the program's native barrier](bug-packets-block-native-messages.md)
 - [A fault that stopped only the native library hung the job](bug-native-library-stalls.md)
+- [A direct transfer behind a long native message ended a healthy job](bug-direct-transfer-behind-native-message.md)
+- [A lost direct transfer had no timeout beside a native wait or rare polls](bug-direct-transfer-without-timeout.md)
+- [A call of the channel never returned after a reset](bug-channel-call-never-returns.md)
 - [A pending direct receive hid a deadlock](bug-direct-receive-hides-a-deadlock.md)
 - [`deadlock_timeout` failed two correct programs](bug-false-deadlock-in-callbacks-and-alarms.md)
 - [Under `MPI_THREAD_MULTIPLE`, a wildcard waited forever after all other ranks had finalized](bug-threaded-wildcard-after-finalize.md)

@@ -16,6 +16,20 @@ whenever its receiver polled, so each message waited for TCP to take over again,
 - The first version of that timeout ended a healthy job, as an independent, model-run test showed: across six cuts of 4.1 s, the library's retransmission timer had doubled to 26 s.
   A late answer now restarts the count, and adds twice the age of the stall, up to TCP's 120 s. `direct_transfer_outlasts_the_backoff_of_its_library_after_repeated_cuts` simulates that.
 
-**Limit.** A black hole that begins while a pair uses direct transfers ends the job, where a native run would hang. A rank in a native call answers no query, because that call may be a long file access.
+That rule [fired too early](bug-direct-transfer-behind-native-message.md) in one case and [never](bug-direct-transfer-without-timeout.md) in another, and has been replaced.
+
+**Limit.** A black hole that begins while a pair uses direct transfers ends the job, where a native run would hang.
+
+**An attempt to repeat the payload on TCP failed.** That needs the library to release both buffers, and `MPI_Cancel` is the only call that asks for it. A native program tried that behind a socket filter, under Open MPI 4.1.4 with `tcp`:
+
+| Message | Send, 2 s after `MPI_Cancel` | Receive |
+| --- | --- | --- |
+| 40 kB | Had completed | Cancelled |
+| 5 MB, filtered from its start | Pending | Pending |
+| 50 MB, filtered after its first bytes | Pending | Pending |
+
+So only a message below the eager limit could be saved, by a call that has lost data under libfabric. A buffer of Farlink's own in between would be safe, but that is the packet path, with its two copies.
+A cut alone does not need either: a library that survives it retransmits, and the timeout allows for its backoff. One that loses the payload would have lost the same message in a native run.
 
 **Tests.** `native_channel::library_that_delivers_nothing_only_delays_messages_and_finalize` and `direct_transfer_that_the_library_never_completes_fails_the_job` put a filter on the library's sockets.
+The second also accepted a success, because fragments can replace the transfer on a busy machine. Its program now repeats the fault until a direct transfer meets it, and the job must fail.

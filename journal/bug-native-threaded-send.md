@@ -13,4 +13,9 @@ That program was not kept. An independent, model-run check found the race in the
 **Fix.** The native defect `threaded_send` replaces [`threaded_bsend`](bug-native-threaded-bsend.md): under that transport alone, a program has one thread, and its buffered sends are back.
 That concerns 78 of CI's 250 programs, which the six other libraries and transports still run with threads. No system test runs concurrent threads under that transport.
 
-**Cost.** Nothing tests concurrent threads under `cm` any more. A program whose threads call MPI at once can crash there. The native channel uses `MPI_Isend`, so Farlink may expose a program that natively has only blocking sends; that was not tested.
+**Cost.** Nothing tests concurrent threads under `cm` any more. A program whose threads call MPI at once can crash there, as it can natively.
+
+**The channel.** It uses `MPI_Isend`, so it exposed a program that natively has only blocking sends. It cannot avoid the race: nothing tells when another thread has left the completion, so no later time is safe for freeing the request,
+and a persistent request has a fixed length. So the channel is now off at a site where a rank has `MPI_THREAD_MULTIPLE` under `cm`. Messages between its hosts on spanning communicators then take TCP, [at its speed](native-channel.md#measurements),
+also if the program has only one thread. `channel_is_off_for_concurrent_calls_only_under_the_cm_layer` fails without that; no test shows the crash.
+The differential test keeps one thread there, because its programs have native non-blocking sends of their own.

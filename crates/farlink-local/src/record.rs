@@ -205,9 +205,10 @@ pub(crate) enum ChannelControl {
     },
     /// A second has passed in which no direct transfer of the pair has completed.
     TransferQuery,
-    /// The sender's direct transfers with all ranks have `byte_count` bytes.
+    /// The sender has advanced its library in `active_tick_count` ticks since its last answer. Its native transfers with all
+    /// ranks have up to `byte_count` bytes.
     TransferAnswer {
-        is_polling: bool,
+        active_tick_count: u64,
         byte_count: u64,
     },
 }

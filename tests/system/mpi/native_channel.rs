@@ -202,7 +202,8 @@ fn late_error_handler_returns_no_buffer_that_the_library_still_writes() {
     for (mpi, launcher_options, fault) in
         [(Mpi::OpenMpi, TCP_OPTIONS, "pause"), (Mpi::Mpich, "-genv UCX_TLS self,posix -disable-auto-cleanup", "kill")]
     {
-        let (outcome, _) = interrupt_transfer(mpi, launcher_options, fault, "late_handler");
+        let (outcome, is_buffer_unchanged) = interrupt_transfer(mpi, launcher_options, fault, "late_handler");
+        assert_eq!(outcome.count_lines("the receive has returned") > 0, is_buffer_unchanged, "{}", outcome.output);
         assert_eq!(outcome.count_lines("failed: bytes[index]"), 0, "{}", outcome.output);
     }
 }
@@ -224,13 +225,46 @@ fn library_that_delivers_nothing_only_delays_messages_and_finalize() {
     create_dropping_fixture().expect_success("", &["drop", "0", "1"]);
 }
 
-/// On a busy machine, a long packet may meet the fault first. TCP then takes over, and the job succeeds. The simulation's
-/// `lost_direct_payload_fails_both_ranks_but_not_while_one_computes` requires the failure.
+#[track_caller]
+fn expect_unreachable_rank(arguments: &[&str]) -> Outcome {
+    let outcome = create_dropping_fixture().run_program("expect = 'fails'\nfailure_timeout = '5s'", arguments);
+    assert!(outcome.count_lines("was unreachable from rank") > 0, "{}", outcome.output);
+    assert!(SITES.iter().all(|site| outcome.get_exit_status(site) != 0), "{}", outcome.output);
+    outcome
+}
+
 #[test]
 fn direct_transfer_that_the_library_never_completes_fails_the_job() {
-    let outcome =
-        create_dropping_fixture().run_program("expect = 'fails'\nfailure_timeout = '5s'", &["drop", "1300", "20"]);
-    let [ocean_status, atmosphere_status] = SITES.map(|site| outcome.get_exit_status(site));
-    let has_failed = outcome.count_lines("was unreachable from rank") > 0 && ocean_status * atmosphere_status != 0;
-    assert!(has_failed || outcome.count_lines(" passed") == 4, "{}", outcome.output);
+    expect_unreachable_rank(&["lose", "blocking"]);
+}
+
+#[test]
+fn lost_direct_transfer_fails_the_job_while_its_sender_waits_natively() {
+    expect_unreachable_rank(&["lose", "native_wait"]);
+}
+
+#[test]
+fn lost_direct_transfer_fails_the_job_while_its_receiver_polls_rarely() {
+    expect_unreachable_rank(&["lose", "rare_polls"]);
+}
+
+#[test]
+fn native_call_of_the_channel_that_never_returns_fails_the_job() {
+    let outcome = expect_unreachable_rank(&["block"]);
+    assert_eq!(outcome.count_lines("rank 0: a non-blocking call of the native library"), 1, "{}", outcome.output);
+}
+
+#[test]
+fn direct_transfer_waits_behind_a_slow_native_message() {
+    create_dropping_fixture().expect_success("failure_timeout = '5s'", &["slow_native_message"]);
+}
+
+#[test]
+fn channel_is_off_for_concurrent_calls_only_under_the_cm_layer() {
+    for (options, has_channel) in [(OFI_OPTIONS, false), (TCP_OPTIONS, true)] {
+        let outcome =
+            create_channel_fixture(Mpi::OpenMpi, options, "native_channel.c").expect_success("", &["multiple"]);
+        let counts = list_byte_counts(&outcome);
+        assert!(counts.iter().all(|[_, native, _]| (*native > 0) == has_channel), "{}", outcome.output);
+    }
 }

@@ -42,7 +42,10 @@ impl ChannelSetting {
     /// Returns whether this rank agrees to the channel. On an oversubscribed host waits sleep, and only a socket wakes them.
     pub fn allows_channel(self) -> bool {
         let endpoint = &get_session().endpoint;
-        self != Self::Off && endpoint.get_local().has_other_hosts() && endpoint.get_ranks_per_processor() == 1
+        self != Self::Off
+            && endpoint.get_local().has_other_hosts()
+            && endpoint.get_ranks_per_processor() == 1
+            && !native_channel::has_unsafe_sends()
     }
 }
 

@@ -1,4 +1,5 @@
 /* Messages between the two hosts of each site. The argument selects the case. */
+#include <dlfcn.h>
 #include <linux/filter.h>
 #include <netinet/in.h>
 #include <signal.h>
@@ -131,21 +132,79 @@ static void interrupt_transfer(int signal_number, int is_handler_late) {
     if (rank == 0) free_buffer(bytes, length, 0), write_checkpoint();
 }
 
-/* Makes the sockets of Open MPI's TCP transport, which listens on ports from 20000, drop each segment above `max_length`. */
-static void drop_library_segments(int max_length) {
-    struct sock_filter instructions[] = {BPF_STMT(BPF_LD | BPF_W | BPF_LEN, 0), BPF_JUMP(BPF_JMP | BPF_JGT | BPF_K, max_length, 0, 1),
-                                         BPF_STMT(BPF_RET | BPF_K, 0), BPF_STMT(BPF_RET | BPF_K, -1)};
-    struct sock_fprog filter = {sizeof instructions / sizeof *instructions, instructions};
+/* Sets an option of the sockets of Open MPI's TCP transport, which listens on ports from 20000. */
+static void set_library_option(int name, const void *value, socklen_t length) {
     int socket_count = 0;
     for (int descriptor = 0; descriptor < 1024; descriptor++) {
         struct sockaddr_in own, other;
         socklen_t own_length = sizeof own, other_length = sizeof other;
         if (getsockname(descriptor, (void *)&own, &own_length) || getpeername(descriptor, (void *)&other, &other_length)) continue;
         if (own.sin_family != AF_INET || (ntohs(own.sin_port) / 100 != 200 && ntohs(other.sin_port) / 100 != 200)) continue;
-        socket_count += setsockopt(descriptor, SOL_SOCKET, SO_ATTACH_FILTER, &filter, sizeof filter) == 0;
+        socket_count += setsockopt(descriptor, SOL_SOCKET, name, value, length) == 0;
     }
     CHECK(socket_count > 0);
+}
+
+/* Makes those sockets drop each arriving segment above `max_length`. */
+static void drop_library_segments(int max_length) {
+    struct sock_filter instructions[] = {BPF_STMT(BPF_LD | BPF_W | BPF_LEN, 0), BPF_JUMP(BPF_JMP | BPF_JGT | BPF_K, max_length, 0, 1),
+                                         BPF_STMT(BPF_RET | BPF_K, 0), BPF_STMT(BPF_RET | BPF_K, -1)};
+    struct sock_fprog filter = {sizeof instructions / sizeof *instructions, instructions};
+    set_library_option(SO_ATTACH_FILTER, &filter, sizeof filter);
+}
+
+/* Rank 1 loses a message of rank 0. A delay of either can make fragments replace the direct transfer, so this repeats until
+ * the job fails. After 0.1 s, rank 1 polls every 5 ms in the style "rare_polls", and rank 0 waits natively in the style "native_wait". */
+static void lose_direct_transfer(const char *style) {
+    char *bytes = create_buffer(LENGTHS[2], 1);
+    MPI_Request request;
+    for (int flag = 0; rank < 2; flag = 0) {
+        if (rank == 1) {
+            drop_library_segments(1300);
+            MPI_Irecv(bytes, LENGTHS[2], MPI_BYTE, 0, 1, MPI_COMM_WORLD, &request);
+            MPI_Send(NULL, 0, MPI_BYTE, 0, 1, MPI_COMM_WORLD);
+            for (double end_time = MPI_Wtime() + 0.1; !flag && MPI_Wtime() < end_time;) MPI_Test(&request, &flag, MPI_STATUS_IGNORE);
+            while (!strcmp(style, "rare_polls") && (MPI_Test(&request, &flag, MPI_STATUS_IGNORE), !flag)) usleep(5000);
+            MPI_Wait(&request, MPI_STATUS_IGNORE);
+            drop_library_segments(1 << 30);
+        } else {
+            MPI_Recv(NULL, 0, MPI_BYTE, 1, 1, MPI_COMM_WORLD, MPI_STATUS_IGNORE);
+            MPI_Send(bytes, LENGTHS[2], MPI_BYTE, 1, 1, MPI_COMM_WORLD);
+        }
+        if (!strcmp(style, "native_wait")) MPI_Barrier(site);
+        /* After a few messages, a pair that has moved to TCP uses the channel again. */
+        for (int index = 0; index < 5; index++) MPI_Sendrecv(NULL, 0, MPI_BYTE, peer, 0, NULL, 0, MPI_BYTE, peer, 0, MPI_COMM_WORLD, MPI_STATUS_IGNORE);
+    }
     MPI_Barrier(MPI_COMM_WORLD);
+}
+
+/* A direct transfer queues behind a native message that takes 14 s. */
+static void send_beside_slow_native_message(void) {
+    int length = 140 << 20, rate = 10 << 20;
+    char *long_bytes = calloc(length, 1), *bytes = create_buffer(LENGTHS[3], rank == 0);
+    MPI_Request requests[2];
+    set_library_option(SO_MAX_PACING_RATE, &rate, sizeof rate);
+    run_ping_pong(LENGTHS[0]);
+    if (rank == 0) {
+        MPI_Isend(bytes, LENGTHS[3], MPI_BYTE, 1, 0, MPI_COMM_WORLD, &requests[0]);
+        MPI_Isend(long_bytes, length, MPI_BYTE, 1, 0, site, &requests[1]);
+    } else {
+        MPI_Irecv(long_bytes, length, MPI_BYTE, 0, 0, site, &requests[1]);
+        MPI_Irecv(bytes, LENGTHS[3], MPI_BYTE, 0, 0, MPI_COMM_WORLD, &requests[0]);
+    }
+    MPI_Waitall(2, requests, MPI_STATUSES_IGNORE);
+    free_buffer(bytes, LENGTHS[3], 1);
+}
+
+static int block_forever(void) {
+    for (;;) pause();
+}
+
+/* Open MPI's progress loop does not return at rank 0, as after a reset of its connection. */
+static void block_library(void) {
+    int (*register_callback)(int (*)(void)) = dlsym(RTLD_DEFAULT, "opal_progress_register");
+    if (rank == 0) register_callback(block_forever);
+    MPI_Recv(NULL, 0, MPI_BYTE, rank == 0 ? 1 : 0, 1, MPI_COMM_WORLD, MPI_STATUS_IGNORE);
 }
 
 /* Rank 1 dies after rank 0 has requested its payload. */
@@ -164,7 +223,7 @@ static void lose_sender(void) {
 }
 
 int main(int count, char **arguments) {
-    start_test(MPI_THREAD_SINGLE);
+    start_test(strcmp(arguments[1], "multiple") ? MPI_THREAD_SINGLE : MPI_THREAD_MULTIPLE);
     MPI_Comm_split(MPI_COMM_WORLD, rank / 2, rank, &site);
     peer = rank ^ 1;
     if (!strcmp(arguments[1], "returned_errors")) MPI_Comm_set_errhandler(MPI_COMM_WORLD, MPI_ERRORS_RETURN);
@@ -181,7 +240,14 @@ int main(int count, char **arguments) {
         send_burst_before_native_call();
     } else if (!strcmp(arguments[1], "drop")) {
         drop_library_segments(atoi(arguments[2]));
+        MPI_Barrier(MPI_COMM_WORLD);
         for (int round = 0; round < atoi(arguments[3]); round++) run_ping_pong(LENGTHS[2]);
+    } else if (!strcmp(arguments[1], "lose")) {
+        lose_direct_transfer(arguments[2]);
+    } else if (!strcmp(arguments[1], "slow_native_message")) {
+        if (rank < 2) send_beside_slow_native_message();
+    } else if (!strcmp(arguments[1], "block")) {
+        block_library();
     } else if (!strcmp(arguments[1], "interrupt")) {
         interrupt_transfer(strcmp(arguments[2], "pause") ? SIGKILL : SIGSTOP, !strcmp(arguments[3], "late_handler"));
         return MPI_Finalize();

@@ -6,6 +6,7 @@
 
 use std::collections::VecDeque;
 use std::sync::OnceLock;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::{Duration, Instant};
 
 use farlink_local::{
@@ -14,6 +15,7 @@ use farlink_local::{
 use farlink_proto::{Envelope, Pattern};
 use parking_lot::Mutex;
 
+use super::native_library::is_open_mpi_layer;
 use super::packet_transport::{PACKET_TAG, PacketTransport, start_receive, start_send, test_completion};
 use super::{SCHEDULE, run_without_yield};
 use crate::abi::error::Result;
@@ -39,6 +41,8 @@ const PAIRING_TIMEOUT: Duration = Duration::from_secs(1);
 const CLOSE_TIMEOUT: Duration = Duration::from_secs(5);
 
 static CHANNEL: OnceLock<Mutex<Option<Channel>>> = OnceLock::new();
+/// The calls of `try_with_channel` that have got the channel.
+static ENTRY_COUNT: AtomicU64 = AtomicU64::new(0);
 
 struct Channel {
     local: &'static LocalEndpoint,
@@ -161,7 +165,20 @@ impl Channel {
 /// Runs `action`, unless the channel is closed, or another thread or an outer call uses it.
 #[inline]
 fn try_with_channel<T>(action: impl FnOnce(&mut Channel) -> T) -> Option<T> {
-    CHANNEL.get()?.try_lock()?.as_mut().map(action)
+    let mut channel = CHANNEL.get()?.try_lock()?;
+    ENTRY_COUNT.store(ENTRY_COUNT.load(Ordering::Relaxed) + 1, Ordering::Relaxed);
+    channel.as_mut().map(action)
+}
+
+/// Returns a number that changes with each use of the channel, and whether a thread is in one.
+pub(super) fn sample_channel_use() -> (u64, bool) {
+    (ENTRY_COUNT.load(Ordering::Relaxed), CHANNEL.get().is_some_and(Mutex::is_locked))
+}
+
+/// Returns whether the channel's sends could crash a program whose own native sends all block. See
+/// `journal/bug-native-threaded-send.md`.
+pub fn has_unsafe_sends() -> bool {
+    get_session().has_concurrent_calls && is_open_mpi_layer(c"cm")
 }
 
 /// Every rank of the site must call this, or none.
@@ -179,7 +196,7 @@ pub fn open_channel(get_activity: fn() -> Activity) -> Result<()> {
     };
     channel.local.open_native_channel(get_activity);
     CHANNEL.get_or_init(|| Mutex::new(Some(channel)));
-    Ok(())
+    super::channel_monitor::start_monitor()
 }
 
 #[inline]
@@ -271,6 +288,7 @@ pub fn is_buffer_lent(address: usize) -> bool {
 /// Completes every native operation of the channel, once the site has settled. They stay pending if the site has lost a rank,
 /// or after `CLOSE_TIMEOUT`.
 pub fn close_channel() {
+    super::channel_monitor::stop_monitor();
     // It stays allocated for the sake of pending operations.
     let Some(channel) =
         CHANNEL.get().and_then(|channel| channel.lock().take()).map(|channel| Box::leak(Box::new(channel)))

@@ -4,9 +4,22 @@
 //! a thread that spins, but not one that is about to sleep or to return to the program. See `journal/mpi-waiting.md`.
 #![allow(unsafe_code)]
 
+use std::ffi::{CStr, c_char};
+
 use crate::abi::{get_abi, native};
 use crate::loader::Symbol;
 use crate::state::session::get_session;
+
+/// Returns whether the library is Open MPI, and has selected the point-to-point layer `name`.
+pub fn is_open_mpi_layer(name: &CStr) -> bool {
+    static SYMBOL: Symbol = Symbol::new(c"mca_pml_base_selected_component");
+    /// In `mca_base_component_t`, `mca_component_name` follows three versions of 12 bytes, and names of 16 and 32 bytes.
+    const NAME_OFFSET: usize = 84;
+    // SAFETY: the variable starts with that structure, whose name is terminated, and is constant after `MPI_Init`.
+    SYMBOL
+        .find_address()
+        .is_some_and(|address| unsafe { CStr::from_ptr((address + NAME_OFFSET) as *const c_char) } == name)
+}
 
 /// Sets whether Open MPI's progress loop yields, and returns the previous setting.
 #[inline]

@@ -1,0 +1,19 @@
+# A direct transfer behind a long native message ended a healthy job
+
+**Finder.** An independent, model-run test of the MPI clients, in 8 of 8 runs without any fault.
+
+**Symptom.** A rank sent 100 kB on `MPI_COMM_WORLD` and 2 GB on a site-local communicator to one peer, at 400 Mbps. With a `rank_timeout` of 30 s, the job failed after 38 s: "rank 0 was unreachable".
+
+**Cause.** The direct transfer starts one round trip later, so it queued behind the native message on the library's connection. Its [timeout](bug-native-library-stalls.md) allowed only for the bytes of other direct transfers.
+
+**Fix.** One rule replaces that timer's, for this bug and [its opposite](bug-direct-transfer-without-timeout.md). It separates two questions:
+
+1. Has the library had the calls for everything that may precede the transfer? That takes 3 s and a second for each MiB, counted in ticks of 2 ms in which the ranks have advanced it.
+   The bytes now include each rank's [bound of its native transfers](native-transfer-time.md).
+2. Has `failure_timeout` passed since? That counts each second with at least one such tick.
+
+**Cost.** The bound never falls, so after one native message of 1 GiB, a lost transfer is reported 34 minutes later: 1,024 s for each of the two ranks. A rank with a channel has one more thread, which wakes once a second.
+
+**Limit.** The bound sums only the requests between two waits, and assumes 1 MiB/s. A program that queues far more than its bound, on a network near that rate, could still fail.
+
+**Tests.** `native_channel::direct_transfer_waits_behind_a_slow_native_message` paces the library's sockets, and fails without the fix. `native_transfers_of_either_rank_postpone_the_timeout_of_a_direct_transfer` simulates the times.
