@@ -12,6 +12,6 @@ An exhausted descriptor limit was not affected: it fails within the handshake.
 
 **Cost.** If the mapping never succeeds, the error comes after `failure_timeout` instead of at once, and says "unreachable". The rank still prints the cause at the first failure.
 
-**Limit.** A failure of `epoll_ctl` after the handshake still counts as an exit. The handshake has released its own registration just before; this was not seen.
+**Limit.** A failure of `epoll_ctl` after the handshake was [a separate bug](bug-failed-registration-taken-for-exit.md).
 
 **Tests.** `site_local_connection_is_retried_after_a_failed_mapping`, `rank_that_cannot_map_shared_memory_is_not_reported_as_exited`. Their program replaces `mmap64`, so that no other allocation fails.

@@ -40,7 +40,7 @@ pub(crate) struct Connection {
 }
 
 impl Connection {
-    /// Takes over the socket of a completed handshake, and registers it in `registry` with `token`.
+    /// Takes over the socket of a completed handshake, and gives it `token` in `registry`, which has a Unix socket already.
     pub(crate) fn new(handshake: Handshake, registry: &Registry, token: Token) -> io::Result<Self> {
         let Handshake { socket, peer, segment, .. } = handshake;
         let Some((producer, consumer, ring_capacity)) = segment else {
@@ -50,7 +50,7 @@ impl Connection {
             return Ok(connection);
         };
         let fragment_length = SHARED_FRAGMENT_LENGTH.min(get_max_record_length(ring_capacity) - HEADER_LENGTH);
-        registry.register(&mut SourceFd(&socket.as_raw_fd()), token, Interest::READABLE)?;
+        registry.reregister(&mut SourceFd(&socket.as_raw_fd()), token, Interest::READABLE)?;
         Ok(Self {
             peer,
             transport: Transport::Shared { socket, producer, consumer, fragment_length, has_read: false },

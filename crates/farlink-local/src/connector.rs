@@ -59,12 +59,14 @@ pub(crate) enum Outcome {
     Reset(u32),
 }
 
-/// What a TCP handshake shows about its peer or the network, also if it never completes.
+/// What a handshake shows about its peer or the network, also if it never completes.
 pub(crate) enum Observation {
     /// A TCP acknowledgment from the rank's port arrived at `time`. If it `is_accept`, it has opened the connection.
     Acknowledgment { rank: u32, time: Instant, is_accept: bool },
     /// Data with which the rank has proved its identity arrived at this time.
     Input(u32, Instant),
+    /// The rank has advanced a handshake on a Unix socket, which has no arrival times.
+    HostInput(u32),
     /// A handshake has advanced after a retransmission. A retransmitted SYN does not count: it also follows a cut.
     Congestion,
     /// The dial of the rank waits for the [`DialPacer`].
@@ -110,6 +112,8 @@ struct Dial {
     refusals: Option<(Instant, u32)>,
     /// Whether the rank was among [`RelayAnswers::excluded_ranks`].
     is_excluded: bool,
+    /// Whether the rank has proved its identity to an attempt.
+    is_verified: bool,
 }
 
 /// Tries all addresses of a rank at once, and keeps the first at which the expected process answers.
@@ -430,8 +434,13 @@ impl Connector {
             match progress {
                 Ok(Progress::Pending) => return drop(self.handshakes.insert(token, handshake)),
                 Ok(Progress::Established) => {
-                    let result = self.registry.deregister(&mut SourceFd(&handshake.socket.as_raw_fd()));
-                    result.expect("the socket is registered");
+                    // A Unix socket stays registered: a new registration could fail, and closing it would mean an exit.
+                    if handshake.is_unix {
+                        self.observations.push(Observation::HostInput(handshake.peer));
+                    } else {
+                        let result = self.registry.deregister(&mut SourceFd(&handshake.socket.as_raw_fd()));
+                        result.expect("the socket is registered");
+                    }
                     let contact = handshake.decode_dialer_contact().filter(|_| !handshake.is_dialer);
                     let address = handshake.socket.peer_addr().ok().and_then(|address| to_canonical_address(&address));
                     self.directory.record_connection(handshake.peer, contact, address.map(|address| address.ip()));
@@ -442,7 +451,11 @@ impl Connector {
                 Ok(Progress::Verified) if handshake.is_size_test => self.stop_size_test(handshake.peer),
                 Ok(Progress::Verified) => {
                     // Without a dial, another connection to the rank was established meanwhile.
-                    let Some(Dial { targets, .. }) = self.dials.get_mut(&handshake.peer) else { return };
+                    let Some(Dial { targets, is_verified, .. }) = self.dials.get_mut(&handshake.peer) else { return };
+                    // Only the first proof counts, so attempts that keep failing after it still end in a timeout.
+                    if !std::mem::replace(is_verified, true) && handshake.is_unix {
+                        self.observations.push(Observation::HostInput(handshake.peer));
+                    }
                     for other in targets.iter().flat_map(|target| &target.attempts) {
                         self.handshakes.remove(other);
                     }

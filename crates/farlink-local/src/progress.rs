@@ -108,7 +108,12 @@ impl ProgressThread {
         while let Some(outcome) = self.connector.outcomes.pop() {
             let (peer, result) = match outcome {
                 Outcome::Established(handshake) => {
-                    (handshake.peer, state.add_connection(handshake, self.poll.registry()))
+                    let (peer, is_unix) = (handshake.peer, handshake.is_unix);
+                    match state.add_connection(handshake, self.poll.registry()) {
+                        // The socket is closed, as by a reset, and the dialer makes another attempt.
+                        Err(_) if !is_unix => continue,
+                        result => (peer, result),
+                    }
                 }
                 Outcome::Reset(peer) if !state.protocol.expects_exits() => {
                     state.protocol.request_host_check(peer);
@@ -129,6 +134,7 @@ impl ProgressThread {
                     state.protocol.handle_acknowledgment_time(rank, time, is_accept);
                 }
                 Observation::Input(rank, time) => state.protocol.handle_input_time(rank, time),
+                Observation::HostInput(rank) => state.protocol.handle_shared_input_time(rank, now),
                 Observation::LocalFailure(rank, duration) => {
                     state.protocol.handle_local_dial_failure(rank, duration, now)
                 }
@@ -147,13 +153,13 @@ impl ProgressThread {
         for _ in 0..PASS_LIMIT {
             let mut state = self.core.lock_state();
             let is_polled = std::mem::take(&mut state.has_polled) && state.sleeper_count == 0;
-            if std::mem::replace(&mut self.watches_tcp, !is_polled) == is_polled {
+            if self.watches_tcp == is_polled {
                 let (registry, source) = (self.poll.registry(), &mut SourceFd(&state.tcp_poll.as_raw_fd()));
-                let result = match is_polled {
-                    true => registry.deregister(source),
-                    false => registry.register(source, TCP_TOKEN, Interest::READABLE),
+                self.watches_tcp = match is_polled {
+                    true => registry.deregister(source).map(|()| false).expect("tcp_poll is registered"),
+                    // It fails while the kernel lacks memory, or the user has `max_user_watches` registrations.
+                    false => registry.register(source, TCP_TOKEN, Interest::READABLE).is_ok(),
                 };
-                result.expect("epoll_ctl has valid arguments");
             }
             let mut has_progress = state.poll_tcp_events() | state.run_pass();
             if !has_progress && !is_polled {
@@ -165,7 +171,7 @@ impl ProgressThread {
             if state.has_connection_work || state.protocol.has_new_timer() {
                 break;
             }
-            if is_polled {
+            if is_polled || !(has_progress || self.watches_tcp) {
                 return CHECK_INTERVAL;
             }
             if !has_progress {

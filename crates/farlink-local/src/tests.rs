@@ -247,6 +247,37 @@ fn rank_finds_a_contact_that_join_did_not_give_it() {
     assert_delivery(&endpoints, 1, 13);
 }
 
+/// The test acts as rank 1, which stalls before each of its two messages and after them.
+#[test]
+fn stalls_between_the_steps_of_a_handshake_do_not_add_up() {
+    const STALL_DURATION: Duration = Duration::from_millis(2600);
+    let mut site = Site::bind_ranks(&[0, 0]);
+    let table = ContactTable::new(0, site.listeners.iter().map(Listeners::encode_contact).collect());
+    let (options, listeners) = (&site.options[0], site.listeners.remove(0));
+    let [own_contacts, peer_contacts] = [0, 1].map(|rank| table.select_contacts(rank, 2));
+    let (lookup, budgets) = (Box::new(|_: &[u32]| RelayAnswers::default()), MessageBudgets::new(&options.job));
+    let endpoint =
+        LocalEndpoint::start_endpoint(options, listeners, &own_contacts, lookup, budgets, Arc::default()).unwrap();
+    let receive = post_receive(&endpoint, 1);
+    let mut socket = None;
+    wait_until(|| {
+        socket = site.listeners[0].unix.accept4(libc::SOCK_NONBLOCK).ok();
+        socket.is_some()
+    });
+    let mut handshake = handshake::Handshake::start_acceptor(socket.unwrap().0, true);
+    let directory = Directory::new(options.secret.clone(), 1, 0..2, &peer_contacts).unwrap();
+    let stall = || assert!(!endpoint.wait_until(Some(Instant::now() + STALL_DURATION), || receive.is_complete()));
+    loop {
+        stall();
+        if matches!(handshake.advance_handshake(&directory).unwrap(), handshake::Progress::Established) {
+            break;
+        }
+    }
+    stall();
+    let error = wait_result(&endpoint, &receive).unwrap_err();
+    assert!(matches!(&error, Error::Failed(cause) if matches!(**cause, Cause::Unreachable { .. })), "{error}");
+}
+
 #[test]
 fn short_pause_is_no_failure() {
     let endpoints = Site::bind_ranks(&[0, 0, 1, 1]).start_ranks();

@@ -63,6 +63,29 @@ fn rank_that_cannot_map_shared_memory_is_not_reported_as_exited() {
     assert!(SITES.iter().all(|site| outcome.get_exit_status(site) != 0), "{}", outcome.output);
 }
 
+/// Returns the number of failed calls in a run that succeeds.
+fn count_epoll_failures(wrapper: &'static str, descriptor_kind: &str) -> usize {
+    let mut fixture = Fixture::new([Mpi::OpenMpi; 2], "failing_epoll.c", &["-rdynamic"]);
+    fixture.wrapper = wrapper;
+    fixture.expect_success("", &[descriptor_kind]).count_lines("epoll_ctl fails")
+}
+
+#[test]
+fn unix_socket_needs_no_new_registration_after_its_handshake() {
+    assert_eq!(count_epoll_failures("", "socket"), 0);
+}
+
+/// With this setting, each rank counts as a host of its own.
+#[test]
+fn tcp_socket_is_dialed_again_after_a_failed_registration() {
+    assert_eq!(count_epoll_failures("env FARLINK_NATIVE_CHANNEL=all", "socket"), 2);
+}
+
+#[test]
+fn local_thread_polls_while_its_tcp_sockets_cannot_wake_it() {
+    assert_ne!(count_epoll_failures("env FARLINK_NATIVE_CHANNEL=all", "epoll"), 0);
+}
+
 /// The limit is below the size of the library, and of the local path's usual shared memory. Open MPI then uses TCP.
 #[test]
 fn runs_under_a_file_size_limit() {

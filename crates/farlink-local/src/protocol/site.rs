@@ -109,7 +109,7 @@ impl Protocol {
         }
     }
 
-    /// Reports that a record of `rank` was read from shared memory at `input_time` or later.
+    /// Reports that input of `rank` was read from shared memory or a Unix socket at `input_time` or later.
     pub(crate) fn handle_shared_input_time(&mut self, rank: u32, input_time: Instant) {
         self.iter_monitors().for_each(|monitor| monitor.record_input(rank, input_time));
     }
