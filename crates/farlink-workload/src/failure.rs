@@ -20,9 +20,11 @@ pub(crate) fn describe_failure(error: &Error, job: &Job, rank: u32, peer: Option
 pub(crate) fn describe_join_failure(error: &StartError) -> Outcome {
     let cause = match error {
         StartError::Join(JoinError::Timeout { .. }) => FailureCause::JoinTimeout,
-        StartError::Join(JoinError::LeaderUnreachable { leader: rank, .. } | JoinError::FailedStart { rank, .. }) => {
-            FailureCause::Rank(*rank)
-        }
+        StartError::Join(
+            JoinError::LeaderUnreachable { leader: rank, .. }
+            | JoinError::FailedStart { rank, .. }
+            | JoinError::Unconfirmed { rank, .. },
+        ) => FailureCause::Rank(*rank),
         _ => FailureCause::Other,
     };
     Outcome::Failed { cause, message: error.to_string() }

@@ -261,6 +261,9 @@ pub enum JoinError {
         "this submission waited for one that has failed: {cause}; submit both sites again, or give them a --label, with which a site outlives such a failure"
     )]
     FailedStart { rank: u32, cause: String },
+    /// The join had committed, but no relay confirmed this rank's membership within `failure_timeout`.
+    #[error("no relay confirmed the join of rank {rank}: {cause}")]
+    Unconfirmed { rank: u32, cause: String },
     /// `join_timeout` expired.
     #[error("join_timeout ({timeout:?}) expired: {obstacle}")]
     Timeout { timeout: std::time::Duration, obstacle: String },

@@ -257,6 +257,9 @@ impl RankEngine {
                 {
                     let monitored = self.run_state.list_monitored_ranks();
                     match liveness.poll_failure(now, &monitored, || self.connections.describe_errors()) {
+                        Ok(failure) if self.joiner.fail_unconfirmed_join(&failure.cause) => {
+                            return self.apply_join_progress(now);
+                        }
                         Ok(failure) => self.declare_failure(now, failure),
                         Err(deadline) => return self.timers.schedule_timer(Timer::Failure, deadline),
                     }

@@ -122,21 +122,3 @@ fn known_issue_starved_relays_make_a_rank_blame_the_link_for_the_loss_of_its_own
     let results = run_relay_loss(Duration::from_millis(1500));
     assert!(matches!(results[..], [Err(Cause::LinkDown { .. })]), "{results:?}");
 }
-
-/// From some step of the join on, the frames of rank 1 are lost. Its local path starts a new timeout when it has joined.
-///
-/// Correct: the join succeeds at once, or fails.
-#[test]
-fn known_issue_join_of_a_rank_that_is_cut_off_succeeds_after_the_timeout() {
-    let has_late_success = |step_count| {
-        let mut cluster = create_cluster(2);
-        (0..step_count).for_each(|_| cluster.run_step(|_| {}));
-        cluster.is_dropped = |source, _, _| source == 1;
-        let has_joined = [TIMEOUT, ERROR_DEADLINE - TIMEOUT].map(|duration| {
-            cluster.run_for(duration);
-            from_fn(|| cluster.ranks[1].poll_event()).any(|event| matches!(event, RankEvent::Joined { .. }))
-        });
-        has_joined == [false, true]
-    };
-    assert!((0..50).any(has_late_success));
-}

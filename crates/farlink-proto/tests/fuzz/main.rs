@@ -11,6 +11,7 @@ mod ended_runs;
 mod envelope_limit;
 mod finalize;
 mod flow_control;
+mod interrupted_joins;
 mod known_issues_failures;
 mod known_issues_promises;
 mod labels;

@@ -119,6 +119,11 @@ impl Checker<'_> {
             FailureCause::Rank(peer) if outages.get_site(peer) != outages.get_site(record.rank) => {
                 !self.has_label && self.has_awaited_failed_start(record, peer)
             }
+            // No relay has confirmed the rank's commit.
+            FailureCause::Rank(rank) if rank == record.rank => {
+                let mut peers = outages.iter_representatives().filter(|peer| *peer != rank);
+                peers.any(|peer| outages.get_pair(rank, peer).first_justified_error < time)
+            }
             FailureCause::Rank(peer) => {
                 peer == first_rank && outages.get_pair(record.rank, peer).first_justified_error < time
             }

@@ -185,7 +185,9 @@ impl Application {
                 let cause = match error {
                     JoinError::Timeout { .. } => FailureCause::JoinTimeout,
                     JoinError::LeaderUnreachable { leader, .. } => FailureCause::Rank(leader),
-                    JoinError::FailedStart { rank, .. } => FailureCause::Rank(rank),
+                    JoinError::FailedStart { rank, .. } | JoinError::Unconfirmed { rank, .. } => {
+                        FailureCause::Rank(rank)
+                    }
                     _ => FailureCause::Other,
                 };
                 (operation, Outcome::Failed { cause, message: error.to_string() })

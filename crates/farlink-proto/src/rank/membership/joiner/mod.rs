@@ -223,6 +223,16 @@ impl Joiner {
         }
     }
 
+    /// Fails the join with the `cause` of this rank's own timeout, unless the application has started. Returns whether it did.
+    /// A success would come a whole `failure_timeout` late, and the local path would then start a second one.
+    pub fn fail_unconfirmed_join(&mut self, cause: &Cause) -> bool {
+        if matches!(self.stage, Stage::Committed { .. }) {
+            let error = JoinError::Unconfirmed { rank: self.identity.rank, cause: cause.to_string() };
+            self.stage = Stage::Failed(Some(error));
+        }
+        self.has_failed()
+    }
+
     /// Records the ranks that a relay has heard in this run.
     pub fn record_heard_ranks(&mut self, ages: &RankAges) {
         if !self.agreement.unadmitted.is_empty() {
