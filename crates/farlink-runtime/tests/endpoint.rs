@@ -926,6 +926,22 @@ fn assert_delivery_with_late_address(address: &str) {
     });
 }
 
+/// Correct: the ranks use the address, which appears well within `failure_timeout`.
+#[test]
+fn known_issue_address_that_appears_after_the_answer_of_a_relay_is_not_advertised() {
+    run_in_namespace(|| {
+        let deployment = Deployment::start_relays(&[4], |job| job.failure_timeout = Duration::from_secs(5));
+        run_script("ip address flush dev lo scope global");
+        let endpoints = map_in_parallel(&[0, 1, 2, 3], |rank| {
+            Endpoint::join(JoinOptions { local_addresses: None, ..deployment.create_options(*rank) }).unwrap()
+        });
+        run_script("ip address add 192.0.2.1/32 dev lo");
+        post_send(&endpoints[0], 2, 0, vec![1]);
+        let cause = wait_cause(&endpoints[2], &post_receive(&endpoints[2], 0, 0));
+        assert!(matches!(cause, Cause::Unreachable { .. }), "{cause}");
+    });
+}
+
 #[test]
 fn ranks_advertise_an_ipv4_address_that_appears_during_the_join() {
     assert_delivery_with_late_address("192.0.2.1/32");

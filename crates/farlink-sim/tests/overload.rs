@@ -2,6 +2,9 @@
 
 mod seeds;
 
+use farlink_scenario::{Promise, Scenario};
+use farlink_sim::{Serialization, simulate_with_serialization};
+
 use self::seeds::{run_seeds, simulate_text};
 
 /// The ranks of a node run for 0.1 s in every 3 s. Their first pauses still cost connections, and the others must not.
@@ -81,4 +84,76 @@ fn rank_with_late_timers_finds_the_gap_between_two_cuts() {
         );
         run_seeds(2, |seed| assert_eq!(simulate_text(seed, &text).measurements.exchanges.len(), 30));
     }
+}
+
+/// The receivers run for 0.1 s in every 3 s, so each frame arrives, and its acknowledgment is late.
+#[test]
+fn resends_to_slow_ranks_stop() {
+    run_seeds(2, |seed| {
+        let count_resent_bytes = |pause_count: u32| {
+            let format_pause = |rank| {
+                format!(
+                    r#"{{ action = "pause", rank = {rank}, at = "3s", duration = "2900ms", repeat = {pause_count}, period = "3s" }},"#
+                )
+            };
+            let faults = [2, 3].map(format_pause).concat();
+            let text = format!(
+                r#"failure_timeout = "10m"
+                site = [{{ name = "ocean", ranks = 2 }}, {{ name = "atmosphere", ranks = 2 }}]
+                link = {{ rate = "100 Mbps" }}
+                workload = {{ exchanges = 30, bytes = "2 MB", pairs = 4, control_messages = 0, idle = "300ms" }}
+                fault = [{faults}]"#
+            );
+            simulate_text(seed, &text).measurements.counters["rank.resent_bytes"]
+        };
+        let [short_count, long_count] = [6, 20].map(count_resent_bytes);
+        assert!(2 * long_count <= 3 * short_count, "seed {seed}: {short_count} and {long_count}");
+    });
+}
+
+/// Correct: the ranks return to their forwarder between its two pauses, and so bypass it again.
+#[test]
+fn known_issue_ranks_never_return_to_a_forwarder_that_they_have_bypassed() {
+    let count_bypasses = |rank: u32, pause_count: u32| {
+        let text = format!(
+            r#"failure_timeout = "10m"
+            attachment = "shared"
+            site = [{{ name = "ocean", ranks = 4, ranks_per_node = 2 }}, {{ name = "atmosphere", ranks = 2 }}]
+            link = {{ rate = "100 Mbps" }}
+            workload = {{ exchanges = 100, bytes = "10 kB", pairs = 4, control_messages = 0, idle = "1s" }}
+            fault = [{{ action = "pause", rank = {rank}, at = "3s", duration = "3s", repeat = {pause_count}, period = "90s" }}]"#
+        );
+        simulate_text(1, &text).measurements.counters["rank.bypassed_forwarders"]
+    };
+    // Either rank of the node may run the forwarder.
+    let [single_count, repeated_count] = [1, 2].map(|count| count_bypasses(2, count) + count_bypasses(3, count));
+    assert!(single_count > 0 && repeated_count == single_count, "{single_count} and {repeated_count}");
+}
+
+/// Rank 8 uses relays 9 to 11, and adds 12 and 13 after 1.2 s. It would dial the first working one after 5.2 s.
+///
+/// Correct: the job survives, because the site lacks a working relay for less than `failure_timeout`.
+#[test]
+fn known_issue_search_for_a_working_relay_counts_as_part_of_the_next_outage() {
+    let format_pause = |relay| match relay {
+        9..=13 => format!(r#"{{ action = "pause", relay = "ocean-{relay}", at = "2s" }},"#),
+        _ => format!(r#"{{ action = "pause", relay = "ocean-{relay}", at = "6500ms", duration = "599900ms" }},"#),
+    };
+    let faults: String = (1..=16).map(format_pause).collect();
+    let text = format!(
+        r#"failure_timeout = "10m"
+        attachment = "subset"
+        expect = "either"
+        site = [{{ name = "ocean", ranks = 16, relays = 16 }}, {{ name = "atmosphere", ranks = 1, relays = 1 }}]
+        link = {{ rate = "10 Mbps" }}
+        workload = {{ exchanges = 15, bytes = "10 kB", pairs = 2, control_messages = 0, idle = "1s" }}
+        fault = [{faults}]"#
+    );
+    let report = simulate_with_serialization(&Scenario::parse(&text).unwrap(), Serialization::CorruptedFrames).unwrap();
+    let result = report.check.promise_results.iter().find(|result| result.violation_count > 0).expect("the job fails");
+    assert_eq!(result.promise, Promise::NoSpuriousErrors);
+    assert!(
+        result.violations.iter().any(|violation| violation.message.contains("no relay heard rank 8")),
+        "{result:?}"
+    );
 }

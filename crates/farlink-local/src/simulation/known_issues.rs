@@ -64,3 +64,43 @@ fn known_issue_return_of_its_neighbors_restarts_the_timeout_of_a_silent_rank() {
     let late_times = FAULT_TIME + TIMEOUT + ERROR_MARGIN + 1..RESUME_TIME + TIMEOUT + ERROR_MARGIN;
     assert!(result.is_err() && late_times.contains(time), "{result:?} at {time} ms");
 }
+
+/// Returns how long after the cut of two hosts a receive between them fails. It is posted at `receive_time`, after an
+/// earlier message. Most ranks are on the source's host, and the destination's neighbors are on a third one.
+fn measure_error_delay_of_a_cut(seed: u64, timeout: u64, receive_time: u64) -> u64 {
+    let (source, destination, end_time) = (3, 9, 5 * timeout);
+    let messages = [(0, 0, 0), (1, end_time, receive_time)].map(|(tag, send_time, receive_time)| Message {
+        source,
+        destination,
+        ..create_message(tag, 8, send_time, receive_time)
+    });
+    let scenario = Scenario {
+        seed,
+        failure_timeout: timeout,
+        hosts: vec![0, 0, 0, 0, 0, 0, 0, 0, 2, 1, 2],
+        faults: vec![(Effect::Cut { hosts: [0, 1] }, FAULT_TIME..u64::MAX)],
+        messages: messages.into(),
+        finalize_times: vec![end_time; 11],
+        ..Scenario::default()
+    };
+    let programs = run_scenario(&scenario);
+    let (time, result) = programs[destination].0.operations[1].outcome.as_ref().expect("the receive completes");
+    assert!(result.is_err(), "{result:?}");
+    time - FAULT_TIME
+}
+
+/// Correct: the receive fails within `failure_timeout` + 3 s of the cut.
+#[test]
+fn known_issue_error_is_late_after_a_cut_from_the_host_with_most_ranks() {
+    const TIMEOUT: u64 = 10_000;
+    let max_delay = (0..40).map(|seed| measure_error_delay_of_a_cut(seed, TIMEOUT, 1000)).max().unwrap();
+    assert!((TIMEOUT + ERROR_MARGIN + 1..TIMEOUT + ERROR_MARGIN + 400).contains(&max_delay), "{max_delay} ms");
+}
+
+/// Correct: the receive fails at once, because the cut is older than `failure_timeout` + 3 s.
+#[test]
+fn known_issue_cut_of_an_idle_pair_is_timed_only_from_its_next_operation() {
+    const TIMEOUT: u64 = 10_000;
+    let delay = measure_error_delay_of_a_cut(0, TIMEOUT, FAULT_TIME + 2 * TIMEOUT);
+    assert!((3 * TIMEOUT..3 * TIMEOUT + ERROR_MARGIN).contains(&delay), "{delay} ms");
+}

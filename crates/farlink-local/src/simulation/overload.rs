@@ -83,3 +83,26 @@ fn slow_host_gets_no_further_sockets_under_a_long_timeout() {
         assert_eq!(check_results(&scenario, &programs), Ok(()));
     }
 }
+
+/// Cuts a third of the hosts twice for 8 s, with a `failure_timeout` of 10 s. Returns the number of ranks whose finalize fails.
+fn count_failed_ranks_after_two_cuts(gap_duration: u64, has_limited_processors: bool) -> usize {
+    let starts = [FAULT_TIMES.start, FAULT_TIMES.start + 8000 + gap_duration];
+    let pairs = (0..HOST_COUNT / 3).flat_map(|host| (host + 1..HOST_COUNT).map(move |other| [host, other]));
+    let scenario = Scenario {
+        failure_timeout: 10_000,
+        hosts: (0..RANK_COUNT).map(|rank| rank / HOST_SIZE).collect(),
+        faults: pairs.flat_map(|hosts| starts.map(|start| (Effect::Cut { hosts }, start..start + 8000))).collect(),
+        finalize_times: vec![starts[1] + 15_000; RANK_COUNT],
+        ..Scenario::default()
+    };
+    let site = Site::new(&scenario, scenario.failure_timeout);
+    let programs = if has_limited_processors { site.run_with_limited_processors().0 } else { site.run_ranks() };
+    programs.iter().filter(|(program, _)| program.report.as_ref().is_none_or(|report| report.error.is_some())).count()
+}
+
+/// Correct: the cuts are separate with limited processors too.
+#[test]
+fn known_issue_overloaded_hosts_miss_a_short_gap_between_two_cuts() {
+    assert_eq!(count_failed_ranks_after_two_cuts(800, false), 0);
+    assert_eq!(count_failed_ranks_after_two_cuts(800, true), RANK_COUNT);
+}

@@ -82,7 +82,7 @@ impl Pair {
             site,
             outbound: Outbound::new(get_guaranteed_credit(resources.receive_budget)),
             inbound: Inbound::new(),
-            in_flight: InFlightFrames::default(),
+            in_flight: InFlightFrames::new(resources.failure_timeout),
             acknowledgments: Vec::new(),
             recent_transmissions: VecDeque::new(),
             acknowledgment_failure_count: 0,

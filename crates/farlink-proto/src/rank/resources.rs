@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
+use std::time::Duration;
 
 use farlink_codec::ByteOrder;
 use farlink_codec::compression::Decoder;
@@ -25,6 +26,7 @@ pub(crate) struct PairResources {
     pub byte_order: ByteOrder,
     pub budgets: Arc<MessageBudgets>,
     pub receive_budget: u64,
+    pub failure_timeout: Duration,
     pub outstanding_send_count: usize,
     /// The number of unmatched messages that have room in `receive_buffer`, and lack data.
     pub arriving_payload_count: usize,
@@ -61,6 +63,7 @@ impl PairResources {
             byte_order,
             budgets: MessageBudgets::for_site(job, job.find_site_of_rank(rank)),
             receive_budget: job.receive_buffer,
+            failure_timeout: job.failure_timeout,
             outstanding_send_count: 0,
             arriving_payload_count: 0,
             uncopied_sends: BTreeSet::new(),

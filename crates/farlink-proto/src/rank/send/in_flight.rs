@@ -9,7 +9,7 @@ use crate::rank::send::resend_timeout::{ResendTimeout, UNDISTURBED_MARGIN};
 use crate::rank::send::send_window::{LaneLoad, SendWindow};
 use crate::wire::INITIAL_SEQUENCE;
 use crate::wire::routed::{Notice, PROBING_FAILURE_COUNT};
-use crate::{Lane, Time};
+use crate::{Lane, OverloadAllowance, Time};
 
 /// The most expired transmissions whose late acknowledgment is still understood.
 const MAX_EXPIRED_COUNT: usize = 1024;
@@ -59,10 +59,12 @@ pub(crate) struct InFlightFrames {
     lanes: [LaneState; 2],
     window: SendWindow,
     timeout: ResendTimeout,
+    /// Grows with the acknowledgments of expired transmissions, whose resends have only added to the receiver's load.
+    overload: OverloadAllowance<Time>,
 }
 
-impl Default for InFlightFrames {
-    fn default() -> Self {
+impl InFlightFrames {
+    pub fn new(failure_timeout: Duration) -> Self {
         Self {
             next_transmission: INITIAL_SEQUENCE,
             pending: BTreeMap::new(),
@@ -70,11 +72,10 @@ impl Default for InFlightFrames {
             lanes: Default::default(),
             window: SendWindow::default(),
             timeout: ResendTimeout::default(),
+            overload: OverloadAllowance::new(failure_timeout),
         }
     }
-}
 
-impl InFlightFrames {
     pub fn is_empty(&self) -> bool {
         self.pending.is_empty()
     }
@@ -120,8 +121,12 @@ impl InFlightFrames {
     ) -> (Time, Time) {
         let LaneState { failure_count, timeout_count, .. } = self.lanes[lane as usize];
         let early_deadline = now + self.timeout.compute_timeout(expected_delay, failure_count, timeout_count > 0);
-        let is_loss_plausible = is_disrupted || failure_count > 0;
-        (early_deadline, if is_loss_plausible { early_deadline } else { early_deadline + UNDISTURBED_MARGIN })
+        let margin = match (is_disrupted, failure_count) {
+            (true, _) => Duration::ZERO,
+            (false, 0) => self.overload.get_duration(now).max(UNDISTURBED_MARGIN),
+            (false, _) => self.overload.get_duration(now),
+        };
+        (early_deadline, early_deadline + margin)
     }
 
     /// Applies the early deadlines, because frames or their acknowledgments may have been lost.
@@ -160,7 +165,11 @@ impl InFlightFrames {
                 self.timeout.record_delay(now.min(transmission.early_deadline) - transmission.send_time);
                 transmission
             }
-            None => self.expired.remove(&number)?,
+            None => {
+                let transmission = self.expired.remove(&number)?;
+                self.overload.record_delay(now, now - transmission.deadline);
+                transmission
+            }
         };
         let state = &mut self.lanes[transmission.lane as usize];
         (state.timeout_count, state.failure_count, state.failed_relays) = (0, 0, 0);
