@@ -186,6 +186,8 @@ Decisions:
 - [The local path](local-path.md)
 - [A failure detector with bounded work](bounded-failure-detector.md)
 - [One slow host stalled a large job for good](bug-collapse-of-a-slow-host.md)
+- [A slow host received its payload several times](bug-resends-to-a-slow-host.md)
+- [Early failures whose fix needs more dials](early-failures-that-need-more-dials.md)
 - [A dial without a free descriptor excluded a healthy peer](bug-dial-without-a-descriptor.md)
 - [The root of a gather kept 1 MiB for each peer](bug-buffers-of-idle-streams.md)
 - [Ranks that had returned were excluded with lost ones](bug-returned-ranks-in-a-silent-range.md)
@@ -200,6 +202,8 @@ Bugs:
 - [A host that is cut off just after its welcome gets late site-local errors](bug-cut-just-after-the-welcome.md)
 - [The local path's simulation showed an unreported loss](bug-exclusion-taken-for-exit.md)
 - [A failed `mmap` was taken for the exit of a peer](bug-failed-mapping-taken-for-exit.md)
+- [A failed `epoll_ctl` was taken for the exit of a peer](bug-failed-registration-taken-for-exit.md)
+- [Two ranks of a host that stalled in turn added up their stalls](bug-stalls-in-a-handshake-add-up.md)
 - [A firewall's TCP resets looked like a rank's exit](bug-firewall-resets.md)
 - [A late site-local receive unpacked its whole message under the lock](bug-late-local-receive-unpacks-under-the-lock.md)
 - [Two cuts with a gap of 0.6 s added up on the local path](bug-local-cuts-add-up.md)
@@ -335,6 +339,7 @@ Bugs:
 - [`exec` did not report an exit at the address that its rank used](bug-exit-report-misses-address.md)
 - [After `MPI_Abort`, a site that ignores errors exited with 0](bug-exit-status-after-abort.md)
 - [Several exits during the join's commit took `failure_timeout` within their site](bug-exits-during-commit.md)
+- [The join of a rank that was cut off succeeded after `failure_timeout`](bug-late-success-of-a-join.md)
 - [`exit` after an abort lost buffered output while a thread read a stream](bug-flush-after-abort-waits-for-a-reader.md)
 - [Another user could replace the preloaded library](bug-foreign-library-directory.md)
 - [A forked child hid the death of its rank](bug-forked-child-hides-exit.md)
@@ -650,6 +655,8 @@ Bugs:
 - [`status` said `HEALTHY` during stalls that the relays which it asked did not see](bug-status-misses-remote-stalls.md)
 - [`status` showed the run before the latest one](bug-status-shows-run-before.md)
 - [`status` said `STALLED` at the end of a healthy join](bug-status-stalled-at-join.md)
+- [`status` said `STALLED` at the end of a large job's join](bug-status-stalled-at-a-large-join.md)
+- [`status` blamed the other site's ranks at the start of a partition](bug-status-blames-ranks-for-a-partition.md)
 - [`status` exited 0 while two ranks had no common route](bug-status-without-common-route.md)
 - [`status` counted a stopped relay as a route for large packets](bug-stopped-relay-counts-as-a-lan-route.md)
 - [One stopped relay hid ranks without a common route](bug-stopped-relay-hides-missing-routes.md)

@@ -41,6 +41,8 @@ pub use waits::{FunctionHealth, WaitHealth};
 
 /// Relays probe an idle link four times a second, so this long without progress is an outage.
 const STALL_THRESHOLD: Duration = Duration::from_secs(2);
+/// The first rank of a site welcomes the others in turn. A join of 17,280 engines took a third of this for each.
+const COMMIT_DURATION_PER_RANK: Duration = Duration::from_micros(500);
 /// The frames and the heartbeats of a slow link can be as far apart as this many bytes take at its capacity.
 const SLOW_STALL_LENGTH: f64 = 32e3;
 /// The round trips that a new stream may need for its handshake and its first chunk.
@@ -269,8 +271,16 @@ impl<'a> Evaluator<'a> {
         let max_rate = job.get_max_rate(source, destination).map_or(u64::MAX, BitRate::get_bits_per_second);
         let mut seconds_left = None;
         let allowance = peers().next().map(|_| Duration::from_secs_f64(SLOW_STALL_LENGTH / capacity.max(1000) as f64));
-        let is_stalled =
-            is_blocked || progress_age.is_none_or(|age| age > STALL_THRESHOLD + allowance.unwrap_or_default());
+        // The reports of heard ranks expire before `STALL_THRESHOLD`, and the silence of a whole site is then the link's.
+        let destination_ranks = job.sites[destination].ranks.clone().into();
+        let is_site_silent =
+            |run: &RunStatus| !run.heard.is_empty() && find_silent_ranks(job, run).contains_all(&destination_ranks);
+        let hides_site = peers().next().is_none()
+            && self.list_site_statuses(destination).is_empty()
+            && self.find_run().is_some_and(is_site_silent);
+        let is_stalled = is_blocked
+            || hides_site
+            || progress_age.is_none_or(|age| age > STALL_THRESHOLD + allowance.unwrap_or_default());
         if is_stalled {
             self.stalled_links.push((source, destination));
             let mut message = describe_link_stall(job, source, destination);
@@ -455,7 +465,7 @@ impl<'a> Evaluator<'a> {
         }
         ranks.silent.remove_all(&self.unobserved);
         // The ranks learn of the commit one after another.
-        if run.age < STALL_THRESHOLD {
+        if run.age < STALL_THRESHOLD + COMMIT_DURATION_PER_RANK * self.job.get_world_size() {
             ranks.silent.remove_all(&ranks.connected);
         }
         ranks.phase = match (run.heard.is_empty(), ranks.finalizing.contains_all(&world)) {

@@ -294,6 +294,32 @@ fn connected_rank_is_not_silent_while_the_commit_spreads() {
     assert_eq!([1900, 2100].map(get_condition), [Condition::Healthy, Condition::Stalled]);
 }
 
+#[test]
+fn commit_of_a_large_job_has_more_time_to_spread() {
+    let mut job = create_job();
+    job.sites[1].ranks.end = 17_280;
+    let count_silent_ranks = |age_seconds| {
+        let mut status = RelayStatus { reachable: (0..17_280).into(), ..create_status(0) };
+        (status.runs[0].age, status.runs[0].heard) = (Duration::from_secs(age_seconds), (0..17_000).into());
+        JobHealth::evaluate_answers(&job, &[Some(Ok(status)), None, None, None]).ranks.silent.count_ranks()
+    };
+    assert_eq!([3, 10, 11].map(count_silent_ranks), [0, 0, 280]);
+}
+
+#[test]
+fn start_of_a_partition_is_not_blamed_on_the_ranks_of_the_other_site() {
+    let get_summary = |is_live| {
+        let health = evaluate_view(|RelayStatus { links, peers, runs, .. }| {
+            (links[0].progress_age, runs[0].heard) = (Some(Duration::from_millis(1200)), (0..4).into());
+            peers.iter_mut().for_each(|peer| peer.is_live = is_live);
+        });
+        health.summary
+    };
+    let [cut_summary, pause_summary] = [false, true].map(get_summary);
+    assert!(cut_summary.starts_with("the link from ocean to atmosphere has made no progress for 1s"), "{cut_summary}");
+    assert!(pause_summary.starts_with("no relay hears ranks 4"), "{pause_summary}");
+}
+
 /// A working link of 64 kbps was measured with these values.
 #[test]
 fn pause_between_the_frames_of_a_link_of_64_kbps_is_no_stall() {
