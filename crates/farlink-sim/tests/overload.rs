@@ -130,13 +130,13 @@ fn known_issue_ranks_never_return_to_a_forwarder_that_they_have_bypassed() {
     assert!(single_count > 0 && repeated_count == single_count, "{single_count} and {repeated_count}");
 }
 
-/// Rank 8 uses relays 9 to 11, and adds 12 and 13 after 1.2 s. It would dial the first working one after 5.2 s.
+/// Only the first relay works for 4.5 s, and some ranks would dial it only after 9.2 s. About half of the seeds have the error.
 ///
 /// Correct: the job survives, because the site lacks a working relay for less than `failure_timeout`.
 #[test]
 fn known_issue_search_for_a_working_relay_counts_as_part_of_the_next_outage() {
     let format_pause = |relay| match relay {
-        9..=13 => format!(r#"{{ action = "pause", relay = "ocean-{relay}", at = "2s" }},"#),
+        2.. => format!(r#"{{ action = "pause", relay = "ocean-{relay}", at = "2s" }},"#),
         _ => format!(r#"{{ action = "pause", relay = "ocean-{relay}", at = "6500ms", duration = "599900ms" }},"#),
     };
     let faults: String = (1..=16).map(format_pause).collect();
@@ -149,11 +149,11 @@ fn known_issue_search_for_a_working_relay_counts_as_part_of_the_next_outage() {
         workload = {{ exchanges = 15, bytes = "10 kB", pairs = 2, control_messages = 0, idle = "1s" }}
         fault = [{faults}]"#
     );
-    let report = simulate_with_serialization(&Scenario::parse(&text).unwrap(), Serialization::CorruptedFrames).unwrap();
-    let result = report.check.promise_results.iter().find(|result| result.violation_count > 0).expect("the job fails");
-    assert_eq!(result.promise, Promise::NoSpuriousErrors);
-    assert!(
-        result.violations.iter().any(|violation| violation.message.contains("no relay heard rank 8")),
-        "{result:?}"
-    );
+    let has_early_failure = |seed| {
+        let scenario = Scenario { seed, ..Scenario::parse(&text).unwrap() };
+        let report = simulate_with_serialization(&scenario, Serialization::CorruptedFrames).unwrap();
+        let results = report.check.promise_results.iter().filter(|result| result.promise == Promise::NoSpuriousErrors);
+        results.flat_map(|result| &result.violations).any(|violation| violation.message.contains("no relay"))
+    };
+    assert!((1..=30).any(has_early_failure));
 }
