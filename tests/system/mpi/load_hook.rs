@@ -333,6 +333,34 @@ fn many_lazy_references_keep_their_stubs() {
 }
 
 #[test]
+fn plugin_with_deep_binding_may_unload_a_library_with_stubs() {
+    let fixture = create_solver_fixture("-nostartfiles");
+    for flag in ["-Wl,-z,lazy", "-Wl,-z,now", "-DOLD_VERSION"] {
+        compile_library(&fixture, &["-DCLOSER", flag, "-ocloser.so"]);
+        expect_steps(
+            &fixture,
+            &format!("deep:./closer.so {START_STEPS} local:./solver.so expect_stub unload finish_model"),
+        );
+    }
+}
+
+#[test]
+fn dlclose_returns_while_loads_keep_failing() {
+    let mut fixture = create_load_order_fixture(Mpi::Mpich);
+    compile_library(&fixture, &["-DUNRESOLVED", "-ounresolved.so"]);
+    compile_library(&fixture, &["-DFAILING_LOADER", "-otool.so"]);
+    fixture.prologue = "export LD_PRELOAD=$PWD/tool.so:$LD_PRELOAD";
+    let format_steps = |solver_steps| {
+        format!(
+            "local:./tool.so {START_STEPS} {solver_steps} start_failing_loads unload stop_failing_loads finish_model"
+        )
+    };
+    expect_steps(&fixture, &format_steps("lazy:./solver.so"));
+    compile_solver(&fixture, &["-nostartfiles"]);
+    expect_steps(&fixture, &format_steps("local:./solver.so expect_stub"));
+}
+
+#[test]
 fn wrapper_of_dlclose_may_precede_or_follow_the_preloaded_library() {
     let mut fixture = create_solver_fixture("-nostartfiles");
     compile_library(&fixture, &["-DCLOSE_WRAPPER", "-otool.so"]);

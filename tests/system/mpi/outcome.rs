@@ -52,6 +52,18 @@ test_libraries!(later_nonzero_status_of_a_program_is_that_of_its_launch, [open_m
     assert!(is_expected(get_exit_statuses(&outcome)), "{}", outcome.output);
 });
 
+/// Hydra's status 9 would hide a kill of the program, so a script records the program's own status.
+#[test]
+fn program_with_a_later_nonzero_status_is_not_killed_under_mpich() {
+    let mut fixture = create_fixture([Mpi::Mpich; 2], "unfinalized.c");
+    fixture.prologue = r#""$0" "$@"; status=$?; echo $status > "status-$FARLINK_SITE-$PMI_RANK"; exit $status"#;
+    let outcome = expect_failure_after_checkpoints(&fixture, "own-status");
+    for site in SITES {
+        let status = std::fs::read_to_string(fixture.directory.path().join(format!("status-{site}-1")));
+        assert_eq!(status.ok().as_deref(), Some("6\n"), "{site}: {}", outcome.output);
+    }
+}
+
 /// Open MPI's launcher ends the other ranks at a nonzero exit, also after their finalize.
 #[test]
 fn wait_for_the_other_ranks_ends_after_the_checkpoint_timeout() {

@@ -199,10 +199,15 @@ mod tests {
 
     /// Returns the delays of a run of 100 s, in which the ranks of each site were blocked for `parts`.
     fn explain_run(parts: [[u32; 3]; 2], outward: LinkTimes) -> Vec<(DelayCause, String)> {
-        explain_sampled_run(parts, outward, SAMPLE_INTERVAL_MILLISECONDS)
+        explain_sampled_run(parts, outward, SAMPLE_INTERVAL_MILLISECONDS, 100_000)
     }
 
-    fn explain_sampled_run(parts: [[u32; 3]; 2], outward: LinkTimes, interval: u64) -> Vec<(DelayCause, String)> {
+    fn explain_sampled_run(
+        parts: [[u32; 3]; 2],
+        outward: LinkTimes,
+        interval: u64,
+        time: u64,
+    ) -> Vec<(DelayCause, String)> {
         let mut job = Job::new("test", "unused");
         let address = || std::net::SocketAddr::from(([192, 0, 2, 1], 1)).into();
         for name in ["ocean", "atmosphere"] {
@@ -213,11 +218,11 @@ mod tests {
             let mut least_blocked_ranks = Vec::from_iter(parts[site].into_iter().zip(3 * site as u32..));
             least_blocked_ranks.sort_unstable();
             let median_blocked_parts = vec![(site, least_blocked_ranks[1].0)];
-            let (time, message_time) = (100_000, Some(100_000));
+            let message_time = Some(time);
             SiteWaits { site, time, message_time, median_blocked_parts, least_blocked_ranks, ..SiteWaits::default() }
         });
         sites[1].sample_interval_milliseconds = interval;
-        sites[0].links = vec![([0, 1], LinkTimes { sampled_milliseconds: 100_000, ..outward })];
+        sites[0].links = vec![([0, 1], LinkTimes { sampled_milliseconds: time, ..outward })];
         explain_delays(&job, &sites, &[]).into_iter().map(|delay| (delay.cause, delay.message)).collect()
     }
 
@@ -229,9 +234,18 @@ mod tests {
 
     #[test]
     fn difference_within_the_error_of_rare_samples_is_no_cause() {
-        let explain_run = |interval| explain_sampled_run([[150; 3], [150, 0, 150]], LinkTimes::default(), interval);
+        let explain_run =
+            |interval| explain_sampled_run([[150; 3], [150, 0, 150]], LinkTimes::default(), interval, 100_000);
         assert_only_delay(&explain_run(SAMPLE_INTERVAL_MILLISECONDS), DelayCause::LateRanks, "rank 4");
         assert_eq!(explain_run(1000), []);
+    }
+
+    /// The run has 40 steps, each with 5 ms in an allreduce.
+    #[test]
+    fn rank_that_computes_for_100_ms_in_each_step_is_late() {
+        let parts = [[1000; 3], [1000, 1000, 48]];
+        let delays = explain_sampled_run(parts, LinkTimes::default(), SAMPLE_INTERVAL_MILLISECONDS, 4200);
+        assert_only_delay(&delays, DelayCause::LateRanks, "rank 5");
     }
 
     #[test]

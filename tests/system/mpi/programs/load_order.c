@@ -1,5 +1,5 @@
 /* Each argument is a step: "MODE:PATH" loads a library, and any other calls that function of the first library that has
- * it, which must return 0. "unload" closes the last library.
+ * it, which must return 0. "unload" closes the last library, with the first one's close_library if it has that.
  * The macros select one of the libraries. Handles are those of MPICH. */
 #define WORLD_HANDLE 0x44000000
 #if defined(STUBS)
@@ -78,6 +78,30 @@ __attribute__((transaction_safe)) int get_zero(void) { return 0; }
 #include <stdio.h>
 
 void _ITM_deregisterTMCloneTable(void *table) { fputs("a table is deregistered\n", stdout); }
+#elif defined(CLOSER)
+#include <dlfcn.h>
+
+#if defined(OLD_VERSION) && defined(__x86_64__)
+__asm__(".symver dlclose, dlclose@GLIBC_2.2.5");
+#endif
+
+int close_library(void *handle) { return dlclose(handle); }
+#elif defined(FAILING_LOADER)
+#define _GNU_SOURCE
+#include <dlfcn.h>
+#include <unistd.h>
+
+static int is_enabled;
+
+/* The alarm ends a dlclose that waits for the loads to stop. */
+int start_failing_loads(void) { return dlopen("./unresolved.so", RTLD_NOW), is_enabled = 1, alarm(20), 0; }
+int stop_failing_loads(void) { return is_enabled = 0, alarm(0), 0; }
+
+/* A load fails whenever the caller waits for the dynamic linker's lock, as if another thread had taken that first. */
+int dladdr(const void *address, Dl_info *description) {
+    if (is_enabled) dlopen("./unresolved.so", RTLD_NOW);
+    return ((int (*)(const void *, Dl_info *))dlsym(RTLD_NEXT, "dladdr"))(address, description);
+}
 #elif defined(CLOSE_WRAPPER)
 #define _GNU_SOURCE
 #include <dlfcn.h>
@@ -260,7 +284,8 @@ int main(int argument_count, char **arguments) {
             continue;
         }
         if (!strcmp(step, "unload")) {
-            if (dlclose(handles[--handle_count]) || dlerror()) return puts("dlclose has failed"), 1;
+            int (*close_library)(void *) = dlsym(handles[0], "close_library");
+            if ((close_library ? close_library : dlclose)(handles[--handle_count]) || dlerror()) return puts("dlclose has failed"), 1;
             continue;
         }
         if (!strcmp(step, "save_function")) {
