@@ -356,7 +356,7 @@ Bugs:
 - [Open MPI's `mpirun --enable-recovery` exits with 0 after a failed run](bug-recovery-hides-the-status.md)
 - [A program without the preload and the guard runs within its site](bug-run-without-the-guard.md)
 - [`status` discarded the failure of one rank's script](bug-script-failure-discarded.md)
-- [Postponed real-time signals ran out of order](bug-real-time-signals-out-of-order.md)
+- [Postponed real-time signals run out of order](bug-real-time-signals-out-of-order.md)
 - [A signal by name was lost just after the start of `exec`](bug-signal-by-name-at-start.md)
 - [A signal for the session missed a rank under `setsid`](bug-signal-for-session.md)
 - [A signal handler ran on a thread of the native library](bug-signal-on-native-thread.md)

@@ -1,4 +1,4 @@
-# Postponed real-time signals ran out of order
+# Postponed real-time signals run out of order
 
 **Found by** an independent, model-run test of the MPI layer.
 
@@ -6,17 +6,18 @@
 
 **Cause.** A [postponed signal](postponed-signals.md) was queued again, and so went behind the later ones in the kernel's queue. The 17th signal of a call also ran before the 16 stored ones.
 
-**Wrong guess:** that it takes more than 16 signals, as the report said. One stored signal and one pending in the kernel suffice.
+By the code, it does not take more than 16: one stored signal and one that is pending in the kernel suffice.
 
-**Fix.** A real-time signal stays stored, and the kernel gets a placeholder. Whichever of them the kernel delivers, the handler gets the oldest signal of that number.
+**What failed.** Commit 830ceded kept a real-time signal stored, and gave the kernel a placeholder. Each delivery then ran the handler for the oldest signal of its number, and all 12,000 ran in order.
+An independent, model-run test of that fix took the pending signals with `sigtimedwait` in its handler, or discarded them with `SIG_IGN`. That consumed placeholders, so signals were lost and repeated,
+and every later handler got an old one. That is worse than a wrong order, so the commit is undone.
+
+**Wrong guess:** that only the wrapper takes a signal out of the kernel's queue.
 
 | Rejected, by reading | Reason |
 | --- | --- |
 | Block the number in the interrupted context | The stored signal would still be queued behind the blocked ones, and a signal for the process would [go to another thread](bug-signal-on-native-thread.md) |
+| Take the pending signals out, and queue all again in order | A signal that arrives meanwhile lands between them |
 | Call the stored handlers directly | That must imitate the action's mask, flags and stack, and loses the others if one handler jumps |
 
-**Cost.** Two more system calls for each real-time signal on a thread that has called MPI. Other signals and MPI calls are unchanged.
-
-**Limit.** Beyond 16 stored signals, a handler still runs within Farlink's code.
-
-**Test.** `real_time_signals_that_interrupt_a_send_run_in_order`, with bursts of 2 to 40.
+**Test.** `known_issue_real_time_signals_that_interrupt_a_send_run_out_of_order`.

@@ -191,9 +191,11 @@ test_libraries!(postponed_signals_keep_their_semantics, [open_mpi, mpich], |mpi|
     Fixture::new([mpi; 2], "postponed_signals.c", &["-rdynamic"]).expect_success("", &[]);
 });
 
+/// They should run in the order in which they were queued.
 #[test]
-fn real_time_signals_that_interrupt_a_send_run_in_order() {
-    Fixture::new([Mpi::OpenMpi; 2], "queued_signals.c", &["-rdynamic"]).expect_success("", &[]);
+fn known_issue_real_time_signals_that_interrupt_a_send_run_out_of_order() {
+    let outcome = Fixture::new([Mpi::OpenMpi; 2], "queued_signals.c", &["-rdynamic"]).expect_success("", &[]);
+    assert!(outcome.output.contains("a handler has run out of order"), "{}", outcome.output);
 }
 
 // Linux would select a thread of the native library, or the program's second one, if the main thread blocked the signal.

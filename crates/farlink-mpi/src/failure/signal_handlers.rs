@@ -67,11 +67,11 @@ unsafe extern "C-unwind" fn run_handler(signal: c_int, info: *mut siginfo_t, con
         RunRecord::note_signal(signal);
     }
     // SAFETY: `wrap_handler` has stored a handler. One without `SA_SIGINFO` ignores the surplus arguments.
-    let call_handler = |info| unsafe {
+    let call_handler = || unsafe {
         mem::transmute::<usize, Handler>(HANDLERS[signal as usize].load(Acquire))(signal, info, context);
     };
-    // SAFETY: the wrapper is installed with `SA_SIGINFO`, so `info` is in this call's signal frame.
-    let deferrable_signal = unsafe { info.as_mut() }.filter(|_| !IMMEDIATE_SIGNALS.contains(&signal));
+    // SAFETY: the wrapper is installed with `SA_SIGINFO`.
+    let deferrable_signal = unsafe { info.as_ref() }.filter(|_| !IMMEDIATE_SIGNALS.contains(&signal));
     // The kernel has reset a one-shot handler, which has yet to run.
     let restore_wrapper = || {
         update_action(signal, |action| {
@@ -79,9 +79,7 @@ unsafe extern "C-unwind" fn run_handler(signal: c_int, info: *mut siginfo_t, con
             is_reset && action.sa_flags & SA_RESETHAND != 0
         });
     };
-    store_or_handle_signal(deferrable_signal, restore_wrapper, |oldest| {
-        suspend_call(|| call_handler(oldest.map_or(info, ptr::from_mut)))
-    });
+    store_or_handle_signal(deferrable_signal, restore_wrapper, || suspend_call(call_handler));
 }
 
 fn needs_wrapper(handler: sighandler_t) -> bool {

@@ -9,19 +9,19 @@ use std::cell::UnsafeCell;
 use std::mem::MaybeUninit;
 use std::sync::OnceLock;
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
-use std::sync::atomic::{AtomicBool, compiler_fence};
+use std::sync::atomic::{AtomicBool, AtomicUsize, compiler_fence};
 
 use libc::siginfo_t;
 
-use super::stored::{StoredSignals, is_real_time};
+/// Beyond this many, a handler runs at once.
+const MAX_STORED_COUNT: usize = 16;
 
 /// Only its thread, and the signal handlers of that thread, access this.
 struct ThreadState {
     is_deferring: AtomicBool,
     is_registered: AtomicBool,
-    /// Whether a stored signal has yet to be queued again.
-    needs_raise: AtomicBool,
-    stored_signals: UnsafeCell<StoredSignals>,
+    stored_count: AtomicUsize,
+    stored_signals: [UnsafeCell<siginfo_t>; MAX_STORED_COUNT],
 }
 
 thread_local! {
@@ -52,7 +52,7 @@ impl ThreadState {
         compiler_fence(SeqCst);
         self.is_deferring.store(is_deferring, Relaxed);
         compiler_fence(SeqCst);
-        if !is_deferring && self.needs_raise.load(Relaxed) {
+        if !is_deferring && self.stored_count.load(Relaxed) > 0 {
             self.raise_stored_signals();
         }
     }
@@ -66,30 +66,32 @@ impl ThreadState {
         result
     }
 
-    /// `body` must not call this function.
-    fn access_stored_signals<T>(&self, body: impl FnOnce(&mut StoredSignals) -> T) -> T {
-        // SAFETY: only this thread accesses them, and the signals whose handlers do so are blocked.
-        super::run_with_blocked_signals(|| body(unsafe { &mut *self.stored_signals.get() }))
-    }
-
     /// All are pending before the first handler runs, which may leave by a jump.
     #[cold]
     fn raise_stored_signals(&self) {
-        self.access_stored_signals(|signals| {
-            self.needs_raise.store(false, Relaxed);
-            // SAFETY: the call only reads `info`. A thread may queue a signal with any origin for itself.
-            signals.queue_signals(|info| unsafe {
-                let thread_id = libc::syscall(libc::SYS_gettid);
-                libc::syscall(libc::SYS_rt_tgsigqueueinfo, libc::getpid(), thread_id, info.si_signo, &raw const *info)
-                    == 0
-            });
+        super::run_with_blocked_signals(|| {
+            for signal in self.stored_signals.iter().take(self.stored_count.swap(0, Relaxed)) {
+                // SAFETY: no handler writes the entry now. A thread may queue a signal with any origin for itself.
+                unsafe {
+                    let (thread_id, info) = (libc::syscall(libc::SYS_gettid), signal.get());
+                    libc::syscall(libc::SYS_rt_tgsigqueueinfo, libc::getpid(), thread_id, (*info).si_signo, info);
+                }
+            }
         });
     }
 
-    fn exchange_for_oldest(&self, info: &mut siginfo_t) {
-        if is_real_time(info) {
-            self.access_stored_signals(|signals| signals.exchange_for_oldest(info));
+    fn store_signal(&self, info: &siginfo_t) -> bool {
+        // SAFETY: the caller has blocked the signals whose handlers write entries.
+        let is_same = |stored: &UnsafeCell<siginfo_t>| unsafe { (*stored.get()).si_signo } == info.si_signo;
+        // As in the kernel, only real-time signals queue.
+        if info.si_signo < libc::SIGRTMIN()
+            && self.stored_signals.iter().take(self.stored_count.load(Relaxed)).any(is_same)
+        {
+            return true;
         }
+        let entry = self.stored_signals.get(self.stored_count.fetch_add(1, SeqCst));
+        // SAFETY: the increment has reserved the entry.
+        entry.map(|entry| unsafe { entry.get().write(*info) }).is_some()
     }
 }
 
@@ -116,38 +118,25 @@ pub fn allow_signals<T>(body: impl FnOnce() -> T) -> T {
     get_state().run_in_mode(false, body)
 }
 
-/// If the calling thread defers signals, stores `deferrable_signal` and runs `prepare_redelivery`. Otherwise runs `handler`,
-/// and passes it the oldest signal of that number, if that is deferrable. This is async-signal-safe.
+/// If the calling thread defers signals, stores `deferrable_signal` and runs `prepare_redelivery`. Otherwise runs `handler`.
+/// This is async-signal-safe.
 pub fn store_or_handle_signal(
-    deferrable_signal: Option<&mut siginfo_t>,
+    deferrable_signal: Option<&siginfo_t>,
     prepare_redelivery: impl FnOnce(),
-    handler: impl FnOnce(Option<&mut siginfo_t>),
+    handler: impl FnOnce(),
 ) {
     // SAFETY: a value of the key is null or points to this thread's `STATE`, which lives as long as the thread.
     let find_state = |key| unsafe { libc::pthread_getspecific(key).cast::<ThreadState>().as_ref() };
-    let Some(state) = STATE_KEY.get().copied().flatten().and_then(find_state) else {
-        return handler(deferrable_signal);
-    };
-    let is_deferring = state.is_deferring.load(Relaxed);
+    let state = STATE_KEY.get().copied().flatten().and_then(find_state);
+    let Some(state) = state.filter(|state| state.is_deferring.load(Relaxed)) else { return handler() };
     let Some(info) = deferrable_signal else {
         // The handler may leave by a jump. The stored signals stay, because the interrupted code may hold a lock.
         state.is_deferring.store(false, SeqCst);
-        handler(None);
-        return state.is_deferring.store(is_deferring, SeqCst);
+        handler();
+        return state.is_deferring.store(true, SeqCst);
     };
-    if !is_deferring {
-        state.exchange_for_oldest(info);
-        return handler(Some(info));
-    }
     // A nested handler must not raise an entry that is incomplete, or whose action is not yet prepared.
-    let is_stored = state.access_stored_signals(|signals| {
-        state.needs_raise.store(true, Relaxed);
-        signals.store_signal(info).then(prepare_redelivery).is_some()
-    });
-    if !is_stored {
-        state.run_in_mode(false, || {
-            state.exchange_for_oldest(info);
-            handler(Some(info));
-        });
+    if super::run_with_blocked_signals(|| state.store_signal(info).then(prepare_redelivery)).is_none() {
+        state.run_in_mode(false, handler);
     }
 }

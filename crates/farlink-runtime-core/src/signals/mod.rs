@@ -1,7 +1,6 @@
 //! Keeps the application's signal handlers off the progress threads, and out of the code that shares locks with them.
 
 pub mod deferral;
-mod stored;
 
 use std::mem::MaybeUninit;
 use std::thread::JoinHandle;
