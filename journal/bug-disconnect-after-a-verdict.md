@@ -9,6 +9,7 @@
 **What failed.** The wait returned the failure of any member, and left the requests active. An independent, model-run test of that fix reused the buffer of a freed
 send after the failed call, and its receiver got [wrong bytes](bug-failed-disconnect-leaves-requests.md) in 2 of 2 runs. So it was undone.
 
-**Fix.** Once a member has failed, the call cancels each freed receive, and still waits until every operation has ended. A freed send above the budgets waits for its receive, as `MPI_Send` does.
+A second fix cancelled each freed receive once a member had failed. Another independent, model-run test made the site-local sender 2 s late: its send returned success, and the buffer was never written.
+A lost message is worse than a hang that `checkpoint_timeout` ends, so that was undone too. The call cannot tell a late send from an omitted one.
 
-**Test.** `disconnect_fails_although_a_freed_receive_is_pending_after_a_failure`.
+**Tests.** `known_issue_disconnect_waits_for_a_freed_request_after_a_failure`, and `disconnect_completes_a_freed_receive_from_a_late_sender_after_a_failure`.

@@ -60,6 +60,11 @@ int main(int argument_count, char **arguments) {
             MPI_Request_free(&request);
             CHECK(MPI_Comm_disconnect(&parent) != MPI_SUCCESS);
         }
+    } else if (IS_MODE("late-sender")) {
+        value = rank * 7;
+        if (rank == 0) MPI_Irecv(&value, 1, MPI_INT, 1, 0, parent, &request), MPI_Request_free(&request);
+        if (rank == 1) usleep(500000), CHECK(MPI_Send(&value, 1, MPI_INT, 0, 0, parent) == MPI_SUCCESS);
+        CHECK(MPI_Comm_disconnect(&parent) != MPI_SUCCESS && value == 7);
     } else if (IS_MODE("reuse")) {
         reuse_buffer_after_disconnect(parent);
     } else if (IS_MODE("several-non-blocking")) {

@@ -160,12 +160,6 @@ impl OwnRequest {
         false
     }
 
-    fn cancel_operation(&self) {
-        if let State::Active(operation) = &mut *self.state.lock() {
-            operation.request_cancellation();
-        }
-    }
-
     fn may_be_active(&self) -> bool {
         self.state.try_lock().is_none_or(|state| matches!(*state, State::Active(_)))
     }
@@ -238,22 +232,12 @@ pub fn has_registered_requests() -> bool {
 }
 
 /// Waits for the operations of `communicator` whose requests the program has freed. Returns their first error.
-///
-/// Once a member has failed, the others may omit their sends, so it cancels the receives.
 pub fn wait_for_freed_requests(communicator: &Spanning) -> Result<()> {
     let is_selected = |request: &mut Arc<OwnRequest>| Arc::ptr_eq(&request.communicator, communicator);
     let requests: Vec<_> = FREED_REQUESTS.lock().extract_if(.., is_selected).collect();
     // The program may reuse their buffers after an error too, so every operation must have ended.
     for request in &requests {
-        let (session, mut is_cancelled) = (get_session(), false);
-        let has_ended = || {
-            if !is_cancelled && session.has_failure() && session.endpoint.check_group(&communicator.member_set).is_err()
-            {
-                is_cancelled = true;
-                request.cancel_operation();
-            }
-            (!request.poll_is_pending() || request.fail_if_stalled()).then_some(())
-        };
+        let has_ended = || (!request.poll_is_pending() || request.fail_if_stalled()).then_some(());
         progress::wait_until(request.has_native_part(), has_ended);
     }
     requests.iter().try_for_each(|request| request.get_completion().result)
@@ -263,7 +247,9 @@ pub fn wait_for_freed_requests(communicator: &Spanning) -> Result<()> {
 pub fn complete_freed_requests() {
     let requests = std::mem::take(&mut *FREED_REQUESTS.lock());
     for request in requests.iter().filter(|request| !request.has_native_part()) {
-        request.cancel_operation();
+        if let State::Active(operation) = &mut *request.state.lock() {
+            operation.request_cancellation();
+        }
         progress::wait_until(false, || (!request.poll_is_pending()).then_some(()));
     }
 }
