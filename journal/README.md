@@ -357,6 +357,7 @@ Bugs:
 - [A program without the preload and the guard runs within its site](bug-run-without-the-guard.md)
 - [`status` discarded the failure of one rank's script](bug-script-failure-discarded.md)
 - [Postponed real-time signals run out of order](bug-real-time-signals-out-of-order.md)
+- [A failed site kept its nodes for `checkpoint_timeout` after a restart of its relays](bug-wait-after-a-relay-restart.md)
 - [A signal by name was lost just after the start of `exec`](bug-signal-by-name-at-start.md)
 - [A signal for the session missed a rank under `setsid`](bug-signal-for-session.md)
 - [A signal handler ran on a thread of the native library](bug-signal-on-native-thread.md)

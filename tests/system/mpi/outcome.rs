@@ -85,6 +85,16 @@ fn checkpoint_outlasts_the_failure_timeout_after_another_rank_has_finalized_and_
     assert_eq!(outcome.get_exit_status("atmosphere"), 1, "{}", outcome.output);
 }
 
+/// The last rank crashes after a restart, which repeats because the time of its finalize varies.
+#[test]
+fn wait_for_a_crashed_rank_ends_after_a_restart_of_the_relay() {
+    let mut fixture = create_fixture([Mpi::Mpich; 2], "unfinalized.c");
+    fixture.site_keys = "relays = 1";
+    let restart = "[[fault]]\naction = 'restart'\nrelay = 'atmosphere-1'\nat = '3s'\nperiod = '4s'\nrepeat = 10";
+    let outcome = fixture.run_program(&format!("{SHORT_TIMEOUT}\n{restart}"), &["crashed-checkpoint"]);
+    assert_ne!(outcome.get_exit_status("atmosphere"), 0, "{}", outcome.output);
+}
+
 #[test]
 fn exit_without_finalize_after_an_error_waits_only_for_the_failure_timeout() {
     let output = create_fixture([Mpi::OpenMpi; 2], "unfinalized.c").run_program(SHORT_TIMEOUT, &["no-finalize"]).output;

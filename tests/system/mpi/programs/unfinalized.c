@@ -21,6 +21,7 @@ int main(int argument_count, char **arguments) {
     if (rank == size - 1 && strcmp(mode, "endless-checkpoint") == 0) pause();
     /* This exceeds the 3 s of the test's failure_timeout, and the 3 s after it. */
     if (rank == size - 1 && strcmp(mode, "long-checkpoint") == 0) sleep(9);
+    if (rank == size - 1 && strcmp(mode, "crashed-checkpoint") == 0) sleep(5), raise(SIGKILL);
     sleep(CHECKPOINT_SECONDS);
     write_checkpoint();
     return strcmp(mode, "own-status") == 0 ? 6 : 0;

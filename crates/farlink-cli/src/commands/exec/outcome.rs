@@ -140,7 +140,7 @@ impl SiteWatch<'_> {
         self.client.send_request(relay, Network::Lan, request).ok()?.site_end
     }
 
-    /// Returns whether any relay has answered.
+    /// Returns whether a relay has answered that knows the run, and so would learn of a crash.
     fn ask_all_relays(&mut self) -> bool {
         let watch = &*self;
         let answers: Vec<_> = thread::scope(|scope| {
@@ -149,10 +149,10 @@ impl SiteWatch<'_> {
             requests.into_iter().filter_map(|request| request.join().expect("a request does not panic")).collect()
         });
         answers.iter().for_each(|answer| self.end.merge_answer(answer));
-        !answers.is_empty()
+        answers.iter().any(|answer| answer.has_run)
     }
 
-    /// Returns once every rank of the site has ended, after `timeout`, or once no relay has answered for `answer_timeout`.
+    /// Returns once every rank of the site has ended, after `timeout`, or once no relay of the run has answered for `answer_timeout`.
     /// Signals stay blocked: one that asks the other ranks for a checkpoint must not make the launcher kill them.
     fn wait_for_site(&mut self, timeout: Duration, answer_timeout: Duration) {
         let site_ranks = RankSet::from(self.job.sites[self.site].ranks.clone());

@@ -21,10 +21,12 @@ pub struct SiteEnd {
     pub program_code: Option<u8>,
     /// The code with which a rank of any site has aborted the run.
     pub abort_code: Option<i32>,
+    /// Whether the answering relay knows the run. A restarted one does not, and so ignores reports of exits.
+    pub has_run: bool,
 }
 
 impl SiteEnd {
-    /// Adds the answer of another relay, or a later answer.
+    /// Adds the answer of another relay, or a later answer, except for `has_run`.
     pub fn merge_answer(&mut self, answer: &Self) {
         self.waiting_ranks.insert_all(&answer.waiting_ranks);
         self.exited_ranks.insert_all(&answer.exited_ranks);
@@ -48,12 +50,13 @@ impl WaitingRanks {
             exited_ranks: run.map(|run| run.exited_ranks.clone()).unwrap_or_default(),
             program_code: Some(code).filter(|code| *code != 0),
             abort_code: run.and_then(|run| find_abort_code(&run.run_log.failures)),
+            has_run: false,
         });
         if self.0.len() == RETAINED_RUN_COUNT {
             self.0.pop_front();
         }
         self.0.push_back((run_id, end.clone()));
-        end
+        SiteEnd { has_run: run.is_some(), ..end }
     }
 }
 
