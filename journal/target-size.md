@@ -203,3 +203,14 @@ At commit `84f1dab3`, on 250 other machines. [The table](where-the-time-goes.md#
 | A machine with 128 ranks is destroyed in an exchange, with `failure_timeout = "30s"` | Both sites named one of its ranks. The small site's ranks exited 33 to 38 s later, and the large one's 36 to 45 s later. The time of the error itself was not recorded |
 
 In the last run, one rank ended with SIGSEGV instead of status 1, during its site's abort and after the harness's key-value server had gone. No core was kept, so it is unknown whether Farlink or MPICH crashed.
+
+## The time of the error
+
+### Questions
+
+The last run at the target's size did not record when each rank got its error, and the detector, the forwarders and the link's liveness have changed since. One machine holds about 1,200 ranks.
+
+1. Does each of 1,920 + 15,360 MPI ranks get its error within `failure_timeout` + 3 s of a machine's loss, and not before the timeout? Does a rank crash in the abort again?
+2. Does that size still get through the join, a slow machine, a cut within a site, a gateway's power loss and finalize?
+
+Neither question needs the target's bandwidth, so the run has 4 + 4 gateways and exchanges of 2 GB.

@@ -40,3 +40,11 @@ The new cases for the memory limit, UDP loss and the QUIC windows failed with th
 | 65fbe1a2 | The detector's other tests | As strict | The deadlines are unchanged, one known issue became a regression test, and a real socket test bounds the dials. The simulation's postponed dials affected only the release of sockets, and went with that parameter |
 | eb66a9b8 to 99db75b8 | Route tests, `verify`, `status` | As strict | They recognize the test frame by its new length or type, and use complete samples. No limit changed |
 | b72439bb | `interrupt_transfer` of the native channel | **Weaker** in one case | A script now delays the report of a death by 1 s, which a new test needs. The kill in `direct_receive_returns_no_error_although_the_handler_has_changed` shares it, so an error that only a prompt report causes passes. Needs the delay as a parameter. The new `direct_transfer_that_the_library_never_completes_fails_the_job` also accepts a success, so a run may not reach its timer |
+
+## Cases restored since
+
+| Row | Test |
+| --- | --- |
+| 57798cc5 | `program_with_a_later_nonzero_status_is_not_killed_under_mpich` |
+| e0ac04d7 | `rank_that_computes_for_100_ms_in_each_step_is_late` |
+| e12825b6, 5256c797 | `plugin_with_deep_binding_may_unload_a_library_with_stubs`, `dlclose_returns_while_loads_keep_failing` |

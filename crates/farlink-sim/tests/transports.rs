@@ -257,10 +257,10 @@ fn measure_late_fraction(seed: u64) -> f64 {
 
 #[test]
 fn loss_does_not_delay_control_messages_by_a_congestion_window() {
-    let mut fractions: Vec<_> = (1..32).into_par_iter().map(measure_late_fraction).collect();
+    let mut fractions: Vec<_> = (1..64).into_par_iter().map(measure_late_fraction).collect();
     fractions.sort_by(f64::total_cmp);
-    assert!(fractions[fractions.len() / 2] < 0.01, "{fractions:?}");
-    assert!(fractions.iter().sum::<f64>() < 0.02 * fractions.len() as f64, "{fractions:?}");
+    assert!(fractions[fractions.len() / 2] < 0.0085 && fractions[fractions.len() - 1] < 0.1, "{fractions:?}");
+    assert!(fractions.iter().sum::<f64>() < 0.014 * fractions.len() as f64, "{fractions:?}");
 }
 
 /// Correct: under 1% are late in every run. Three seeds in ten have more.
