@@ -8,6 +8,6 @@
 
 **Fix.** A probe demands its message at its first miss after a success or a check. A frame whose message has matched repeats the demand for the next receive of that channel.
 
-**Cost.** That receive's message may already be on its way, so a few more windows of envelopes can pass the limit.
+**Cost.** That receive's message may already be on its way, which [let further envelopes pass the limit](bug-repeated-demand-passes-limit.md).
 
 **Tests.** `probe_behind_the_envelope_limit_demands_its_message_as_soon_as_a_receive_does` and `posted_receives_behind_the_envelope_limit_get_one_window_for_each_round_trip`.

@@ -12,7 +12,7 @@ A synchronous send completes at the match, as before.
 
 - A message that arrives whole with its envelope matches at once, so control messages take the same path as before.
 - A blocking wildcard probe waits for the payload too, because a receive follows it. The next wildcard receive still gets the message that a probe has found.
-- A deferred payload is requested into the read-ahead room. If it fits nowhere, the receive waits while other payloads arrive, whose receives make room, and otherwise matches it.
+- A deferred payload is requested into the read-ahead room. If it fits nowhere, the receive [waits for payloads whose receives make room](bug-wildcard-waits-for-room.md), and otherwise matches it.
 - A cancellation, a non-blocking probe and finalize need an answer now. They make the held messages match that their answer depends on.
 
 | Option | Why not |
@@ -24,7 +24,7 @@ A synchronous send completes at the match, as before.
 | Store a payload of any length | It doubles the memory of the receive, beyond `receive_buffer` |
 
 **Cost.** A long message for a wildcard is stored within `receive_buffer` and copied after its last chunk, instead of chunk by chunk. With more posted wildcards than that budget holds, a rank receives at most
-one `receive_buffer` for each round trip, and a sixteenth of that beside a budget full of unreceived messages. With `MPI_ANY_TAG`, a short message no longer completes before a long, earlier one of its sender.
+one `receive_buffer` for each round trip, and a sixteenth of that beside a budget full of unreceived messages. With `MPI_ANY_TAG`, [a short message waited for a long one](bug-control-waits-behind-wildcard.md).
 
 MB/s of a blocking wildcard loop on loopback, in three alternating runs on an overloaded machine:
 
@@ -36,6 +36,8 @@ MB/s of a blocking wildcard loop on loopback, in three alternating runs on an ov
 
 **What remains.** The receive still waits through the outage if its message has no room in `receive_buffer`, if a non-blocking probe has found it, or if it has overtaken a backlog without its payload:
 `known_issue_wildcard_receive_matches_a_cut_off_message_that_exceeds_receive_buffer` and `known_issue_non_blocking_wildcard_probe_finds_a_message_whose_payload_is_cut_off`.
+An independent, model-run test showed that a cancellation or a probe has the same effect, since it makes the receive match: `known_issue_cancellation_or_probe_makes_a_wildcard_receive_match_a_cut_off_message`.
+A fix must know whether the program has seen a later message of that sender.
 
 **Tests.** `wildcards_take_local_messages_in_an_outage_that_cuts_off_a_payload` uses MPI. In the engines, `wildcard_receive_stays_unmatched_in_an_outage_that_begins_within_a_backlog`
 shows the bug, and `held_messages_match_in_order_while_wildcard_receives_are_taken` checks random programs against MPI's order.

@@ -85,6 +85,11 @@ impl PairTable {
         self.pairs.iter().map(|(peer, pair)| (*peer, pair))
     }
 
+    /// Iterates over all pairs, beginning at `first_peer` and wrapping around.
+    pub fn iter_pairs_from(&self, first_peer: u32) -> impl Iterator<Item = (u32, &Pair)> {
+        self.pairs.range(first_peer..).chain(self.pairs.range(..first_peer)).map(|(peer, pair)| (*peer, pair))
+    }
+
     pub fn iter_active_pairs(&self) -> impl Iterator<Item = &Pair> {
         self.active_peers.iter().map(|peer| &self.pairs[peer])
     }

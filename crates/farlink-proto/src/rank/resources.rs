@@ -28,8 +28,6 @@ pub(crate) struct PairResources {
     pub receive_budget: u64,
     pub failure_timeout: Duration,
     pub outstanding_send_count: usize,
-    /// The number of unmatched messages that have room in `receive_buffer`, and lack data.
-    pub arriving_payload_count: usize,
     /// The destination and the sequence number of each blocking send whose copy has not fitted `send_buffer`.
     pub uncopied_sends: BTreeSet<(u32, u64)>,
     /// The use of the base `send_buffer` when a copy last failed to fit.
@@ -65,7 +63,6 @@ impl PairResources {
             receive_budget: job.receive_buffer,
             failure_timeout: job.failure_timeout,
             outstanding_send_count: 0,
-            arriving_payload_count: 0,
             uncopied_sends: BTreeSet::new(),
             failed_copy_bytes: 0,
             is_in_long_burst: false,

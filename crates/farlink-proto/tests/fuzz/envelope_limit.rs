@@ -7,7 +7,8 @@ use std::time::Duration;
 use farlink_codec::Layout;
 use farlink_config::Job;
 use farlink_proto::{
-    INITIAL_SEQUENCE, MessageBudgets, Pattern, RankEvent, ReceiveCredit, ReceiveRequest, SendMode, SendRequest,
+    INITIAL_SEQUENCE, MessageBudgets, Pattern, RankEvent, ReceiveCredit, ReceiveRequest, Selector, SendCredit,
+    SendMode, SendRequest,
 };
 
 use crate::cluster::{Cluster, RANK_COUNT};
@@ -268,4 +269,19 @@ fn probe_is_woken_when_matched_messages_use_the_last_credit() {
         events.iter().any(|event| matches!(event, RankEvent::ProbeChanged))
     });
     assert!(is_woken);
+}
+
+/// The demand for message 10 also admits message 12, which may be added before or after it. Message 90 has the same tag.
+#[test]
+fn demand_admits_nothing_while_a_message_that_it_selects_is_in_flight() {
+    for (first_tag, early_count) in [(1, 100), (1, 11), (2, 100)] {
+        let mut credit = SendCredit::new(4);
+        let get_channel = |index| (0, if index == 10 { first_tag } else { u32::from(index == 12 || index == 90) });
+        let create_selector = |tag| Selector { context: 0, tag: Some(tag) };
+        (0..early_count).for_each(|index| _ = credit.add_message(get_channel(index)));
+        assert!(!credit.handle_demand(create_selector(first_tag), INITIAL_SEQUENCE + 4).is_empty());
+        (early_count..100).for_each(|index| _ = credit.add_message(get_channel(index)));
+        assert!(credit.handle_demand(create_selector(1), INITIAL_SEQUENCE + 11).is_empty());
+        assert_eq!(credit.handle_demand(create_selector(1), INITIAL_SEQUENCE + 13).end, INITIAL_SEQUENCE + 95);
+    }
 }

@@ -209,6 +209,110 @@ fn cancellation_and_finalize_let_a_wildcard_receive_match_its_held_message() {
     }
 }
 
+/// Correct: the receive is cancelled, or stays unmatched after the probe, since the program has seen no later message.
+#[test]
+fn known_issue_cancellation_or_probe_makes_a_wildcard_receive_match_a_cut_off_message() {
+    for uses_probe in [false, true] {
+        let mut program = cut_off_payload();
+        let operation = program.post_receive(ANY_PATTERN);
+        assert!(program.is_unmatched(operation));
+        let rank = &mut program.cluster.ranks[RECEIVER];
+        if uses_probe {
+            assert_eq!(rank.probe_message(&ANY_PATTERN, None), Ok(None));
+        } else {
+            rank.request_cancellation(operation);
+        }
+        assert!(!program.is_unmatched(operation));
+        program.set_outage(false);
+        program.run_until(|program| program.results.contains_key(&operation));
+    }
+}
+
+/// Rank 0 fills `receive_buffer` with messages of tag 7 and pauses within their payloads. Rank 1 then sends a message of
+/// tag 5 that has no room. Returns whether a receive from any source with `tag` gets it within 1,000 steps.
+fn receive_beside_paused_sender(tag: Option<u32>) -> bool {
+    let mut program = Program::new(8 << 20);
+    (0..8).for_each(|_| program.send_message((0, 7), 2 << 20, SendMode::Standard));
+    (0..10).for_each(|_| program.run_step());
+    program.cluster.paused.extend([0]);
+    let operation = program.post_receive(Pattern { tag, ..ANY_PATTERN });
+    program.send_message((1, 5), 3 << 20, SendMode::Standard);
+    (0..1000).for_each(|_| program.run_step());
+    let is_received = program.results.contains_key(&operation);
+    program.check_matches();
+    is_received
+}
+
+#[test]
+fn wildcard_receive_does_not_wait_for_payloads_that_it_does_not_select() {
+    assert!(receive_beside_paused_sender(Some(5)));
+}
+
+/// Correct: the receive takes the message of the running sender.
+#[test]
+fn known_issue_wildcard_receive_waits_for_a_paused_sender_whose_payloads_fill_receive_buffer() {
+    assert!(!receive_beside_paused_sender(None));
+}
+
+#[test]
+fn stream_does_not_starve_a_message_without_room_in_a_wildcard_loop() {
+    let (mut program, outstanding_count) = (Program::new(8 << 20), 60);
+    (0..outstanding_count).for_each(|_| program.send_message((0, 0), 100_000, SendMode::Standard));
+    (0..10).for_each(|_| program.run_step());
+    program.send_message((1, 0), 7 << 20, SendMode::Standard);
+    let is_received = (0..3 * outstanding_count).any(|_| {
+        let operation = program.post_receive(ANY_PATTERN);
+        program.run_until(|program| program.results.contains_key(&operation));
+        program.send_message((0, 0), 100_000, SendMode::Standard);
+        program.results[&operation] == outstanding_count
+    });
+    assert!(is_received);
+    program.check_matches();
+}
+
+/// Rank 0 sends `field_count` fields with tag 1, and a control message with tag 2. Each field gets a receive with the first
+/// of `patterns`, and the control message the second. Returns whether it is received while the first field is in transit.
+fn receive_control_behind_fields(patterns: [Pattern; 2], field_count: usize, is_preposted: bool) -> bool {
+    let mut program = Program::new(128 << 20);
+    program.send_message((0, 1), 8 << 20, SendMode::Standard);
+    (1..field_count).for_each(|_| program.send_message((0, 1), 100_000, SendMode::Standard));
+    program.send_message((0, 2), 8, SendMode::Standard);
+    (0..if is_preposted { 0 } else { 30 }).for_each(|_| program.run_step());
+    (0..field_count).for_each(|_| _ = program.post_receive(patterns[0]));
+    let operation = program.post_receive(patterns[1]);
+    (0..30).for_each(|_| program.run_step());
+    let is_first = program.results.len() == 1 && program.results.contains_key(&operation);
+    program.check_matches();
+    is_first
+}
+
+#[test]
+fn control_message_passes_fields_that_wildcard_receives_select() {
+    let (field, named) = (Pattern { tag: Some(1), ..ANY_PATTERN }, Pattern { source: Some(0), ..ANY_PATTERN });
+    for patterns in [[field, named], [ANY_PATTERN; 2], [ANY_PATTERN, Pattern { tag: Some(2), ..named }]] {
+        for (field_count, is_preposted) in [(1, true), (1, false), (128, true), (128, false)] {
+            let is_first = receive_control_behind_fields(patterns, field_count, is_preposted);
+            assert!(is_first, "{patterns:?}, {field_count} fields, is_preposted: {is_preposted}");
+        }
+    }
+}
+
+/// Correct: the control message is received first.
+#[test]
+fn known_issue_control_message_waits_behind_more_than_128_fields_for_wildcard_receives() {
+    assert!(!receive_control_behind_fields([ANY_PATTERN; 2], 129, false));
+}
+
+#[test]
+fn only_wildcard_receive_stays_unmatched_before_a_control_message() {
+    let mut program = Program::new(128 << 20);
+    program.send_message((0, 1), 4 << 20, SendMode::Standard);
+    program.send_message((0, 2), 8, SendMode::Standard);
+    program.post_receive(Pattern { tag: Some(3), ..ANY_PATTERN });
+    assert!(program.is_unmatched_in_outage(10));
+    program.check_matches();
+}
+
 #[test]
 fn claimed_messages_of_a_channel_complete_in_send_order() {
     let mut program = Program::new(128 << 20);

@@ -31,6 +31,8 @@ pub(crate) const MIN_GUARANTEED_CREDIT: u64 = 4;
 const MAX_CREDIT_WINDOW: u64 = 1 << 16;
 /// Bounds the time of [`Inbound::find_held_end`] while many stored messages wait for their receives.
 const MAX_HELD_SCAN_COUNT: usize = 32;
+/// Bounds the time of [`Inbound::iter_complete_successors`] within a backlog.
+const MAX_SUCCESSOR_SCAN_COUNT: usize = 128;
 /// The receive of a deferred message reads this many ahead, so their number doubles in each round trip.
 const READ_AHEAD_MESSAGE_COUNT: usize = 2;
 
@@ -84,11 +86,6 @@ struct Message {
 }
 
 impl Message {
-    /// Returns its part of [`PairResources::arriving_payload_count`].
-    fn count_arriving_payloads(&self) -> usize {
-        usize::from(matches!(self.destination, Destination::Stored(..)) && !self.missing.is_empty())
-    }
-
     /// Writes verified `pieces` to the receive at once, or in a task if they are long.
     fn start_store(&mut self, resources: &mut PairResources, sequence: u64, mut pieces: Pieces) {
         let Destination::Matched { buffer, .. } = &mut self.destination else {
@@ -242,16 +239,24 @@ impl Inbound {
         }
     }
 
+    /// Iterates over the unmatched messages that follow the message `sequence` and have their data.
+    pub fn iter_complete_successors(&self, sequence: u64) -> impl Iterator<Item = &Envelope> {
+        let successors = self.messages.range(sequence + 1..).take(MAX_SUCCESSOR_SCAN_COUNT);
+        successors.filter_map(|(sequence, message)| {
+            let is_unmatched = !matches!(message.destination, Destination::Matched { .. });
+            (is_unmatched && self.has_payload(sequence) == Some(true)).then_some(&message.envelope)
+        })
+    }
+
     /// Requests the deferred message `sequence` for a receive from any source. Returns whether that receive matches it
-    /// now: its data is cached, or can go nowhere but to a receive.
-    pub fn fetch_deferred_payload(&mut self, resources: &mut PairResources, sequence: u64) -> bool {
+    /// now, because its data is cached or can go nowhere but to a receive, or `None` if it waits for room.
+    pub fn fetch_deferred_payload(&mut self, resources: &mut PairResources, sequence: u64) -> Option<bool> {
         let (budget, id) = (&resources.budgets.receive_budget, (self.messages[&sequence].envelope.source, sequence));
         if !self.storage.is_deferred(sequence) || budget.update_cache(0, |cache| cache.has_payload(id)) {
-            return true;
+            return Some(true);
         }
         let mut areas = [Area::ReadAhead, Area::Common].into_iter();
-        // The receives of the arriving payloads may make room.
-        !areas.any(|area| self.try_request_message(resources, area, sequence)) && resources.arriving_payload_count == 0
+        areas.any(|area| self.try_request_message(resources, area, sequence)).then_some(false)
     }
 
     /// Returns the longest range around `offset` that needs no further data, of a message whose envelope has arrived.
@@ -292,7 +297,6 @@ impl Inbound {
                 }
                 Destination::Deferred
             };
-            resources.arriving_payload_count += message.count_arriving_payloads();
         }
         if let Destination::Deferred = message.destination {
             let (id, is_oldest) =
@@ -322,9 +326,7 @@ impl Inbound {
             _ if is_written => {}
             _ => message.start_store(resources, sequence, Pieces::from_buf([(offset, data.into_bytes())])),
         }
-        resources.arriving_payload_count -= message.count_arriving_payloads();
         message.missing.remove_range(&range);
-        resources.arriving_payload_count += message.count_arriving_payloads();
         self.complete_messages(resources, sequence);
         true
     }
@@ -347,7 +349,6 @@ impl Inbound {
         let (predecessor, successor) = self.insert_match(sequence);
         let message = self.messages.get_mut(&sequence).expect("an unmatched message is retained");
         let envelope = message.envelope;
-        resources.arriving_payload_count -= message.count_arriving_payloads();
         let mut pieces = Pieces::new();
         let is_behind = matches!(message.destination, Destination::Deferred | Destination::Stored(Area::ReadAhead, _));
         if let Destination::Stored(area, stored) = &mut message.destination {
@@ -421,7 +422,6 @@ impl Inbound {
         }
         self.notices.push(if payload.is_some() { Notice::Delivered(sequence) } else { Notice::Matched(sequence) });
         message.destination = Destination::Stored(area, Pieces::from_iter(payload.map(|payload| (0, payload.into()))));
-        resources.arriving_payload_count += message.count_arriving_payloads();
         self.storage.remove_deferred(resources, sequence);
         true
     }
@@ -447,9 +447,7 @@ impl Inbound {
     }
 
     fn remove_message(&mut self, resources: &mut PairResources, sequence: u64, error: Option<&Error>) {
-        let Some(message) = self.messages.remove(&sequence) else { return };
-        resources.arriving_payload_count -= message.count_arriving_payloads();
-        let Message { envelope, destination, .. } = message;
+        let Some(Message { envelope, destination, .. }) = self.messages.remove(&sequence) else { return };
         self.storage.remove_deferred(resources, sequence);
         match destination {
             Destination::Matched { operation, buffer, .. } => {

@@ -108,6 +108,7 @@ impl Receiver {
         if let Some(found) = self.matching.add_receive(pairs, operation, request) {
             return self.apply_match(pairs, found);
         }
+        self.match_held_messages(pairs);
         self.send_requests(pairs);
         self.fail_unmatchable_receive(pairs, run_state, operation);
         if self.has_blocked_peers()
@@ -165,12 +166,8 @@ impl Receiver {
         let segments = if self.matching.awaits_payloads() { &arrival.segments[..] } else { &[] };
         let unmatched = segments.iter().filter(|arrived| !arrived.is_matched);
         let record_count = unmatched.inspect(|arrived| self.matching.record_segment(peer, &arrived.segment)).count();
-        let had_arriving_payloads = pairs.resources.arriving_payload_count > 0;
         let result = pairs.update_pair(peer, |pair, resources| pair.accept_chunks(resources, arrival));
         if record_count > 0 {
-            if had_arriving_payloads && pairs.resources.arriving_payload_count == 0 && pairs.has_deferred_messages() {
-                self.matching.retry_held_messages();
-            }
             self.match_held_messages(pairs);
             self.matching.wake_probe(pairs);
         }

@@ -4,7 +4,7 @@
 //! that receive during an outage. MPI's order then holds the later messages and receives that depend on the outcome: a
 //! message matches only the first receive that selects it, and only if that receive selects no earlier one of its source.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use super::{FoundMessage, Match, Matching, accept_message};
 use crate::rank::api::{OperationId, RankEvent};
@@ -36,6 +36,10 @@ pub(super) struct HeldMessages {
     /// The source and the id of the message that the last wildcard probe has found. Programs expect their next wildcard
     /// receive to get it.
     probed_message: Option<(u32, u64)>,
+    /// For each source, the id of its last message without room, and the id of the newest message when it first had none.
+    room_waits: BTreeMap<u32, (u64, u64)>,
+    /// The source at which the next search for a payload that occupies room begins. It avoids a quadratic search.
+    occupying_source: u32,
     /// Whether a probe waits for a payload.
     has_waiting_probe: bool,
 }
@@ -51,8 +55,22 @@ impl HeldMessages {
         self.sources.insert(source);
     }
 
-    pub fn add_pattern(&mut self, pattern: &Pattern) {
+    fn add_pattern(&mut self, pattern: &Pattern) {
         self.patterns.insert(create_key(pattern));
+    }
+
+    /// Makes candidates of the first message of a channel, and of the first message of its context.
+    fn add_candidates(&mut self, source: u32, context: u64, tag: u32) {
+        self.candidates.extend([None, Some(tag)].map(|tag| Pattern { source: Some(source), context, tag }));
+    }
+
+    /// Records a new receive that selects a held message. It may be the receive of a successor of a source's first message.
+    pub fn add_receive(&mut self, pattern: &Pattern) {
+        let follows_any_tag = self.patterns.contains(&(pattern.context, None, None));
+        if follows_any_tag || (pattern.tag.is_none() && !self.is_empty()) {
+            self.candidates.insert(Pattern { tag: None, ..*pattern });
+        }
+        self.add_pattern(pattern);
     }
 
     /// Records that a receive with the pattern `removed` no longer precedes the receives of other patterns.
@@ -70,16 +88,55 @@ impl HeldMessages {
     }
 }
 
-/// Returns whether a receive from any source may match the message. It may request a deferred payload.
-fn is_payload_available(pairs: &mut PairTable, (_, envelope, sequence): FoundMessage) -> bool {
-    let Some(pair) = pairs.get_pair(envelope.source) else { return false };
-    pair.inbound.has_payload(sequence).unwrap_or_else(|| {
-        pairs.update_pair(envelope.source, |pair, resources| pair.inbound.fetch_deferred_payload(resources, sequence))
-            == Some(true)
-    })
-}
-
 impl Matching {
+    /// Returns whether a receive with `pattern`, which names no source, may match `message`. It may request a deferred payload.
+    fn is_payload_available(&mut self, pairs: &mut PairTable, pattern: &Pattern, message: FoundMessage) -> bool {
+        let (_, Envelope { source, .. }, sequence) = message;
+        let Some(pair) = pairs.get_pair(source) else { return false };
+        let is_available = pair.inbound.has_payload(sequence).or_else(|| {
+            pairs.update_pair(source, |pair, resources| pair.inbound.fetch_deferred_payload(resources, sequence))?
+        });
+        is_available.unwrap_or_else(|| !self.awaits_room(pairs, pattern, message))
+    }
+
+    /// Returns whether a receive with `pattern` leaves a message without room for a stored one, whose match makes room. That
+    /// one must come over the same link, and must have arrived before this wait began, so that a stream cannot prolong it.
+    fn awaits_room(&mut self, pairs: &PairTable, pattern: &Pattern, (id, envelope, _): FoundMessage) -> bool {
+        let wait = self.held.room_waits.entry(envelope.source).or_insert((id, self.next_message_id));
+        if wait.0 != id {
+            *wait = (id, self.next_message_id);
+        }
+        let (last_id, site) = (wait.1, pairs.get_pair(envelope.source).map(|pair| pair.site));
+        let start = self.held.occupying_source;
+        let mut sources = pairs.iter_pairs_from(start).filter(|(_, pair)| Some(pair.site) == site);
+        let occupying = sources.find(|(source, pair)| {
+            self.find_first_message(pattern, *source)
+                .is_some_and(|(id, _, sequence)| id <= last_id && pair.inbound.has_payload(sequence).is_some())
+        });
+        occupying.inspect(|(source, _)| self.held.occupying_source = *source).is_some()
+    }
+
+    /// Returns whether a complete message of another tag waits for the match of `message`, and has a receive besides
+    /// `receive_id`, which would take `message`.
+    fn blocks_successor(&mut self, pairs: &PairTable, receive_id: u64, (_, envelope, sequence): FoundMessage) -> bool {
+        let Some(pair) = pairs.get_pair(envelope.source) else { return false };
+        let mut checked_tag = envelope.tag;
+        let patterns =
+            [None, Some(envelope.source)].map(|source| Pattern { source, context: envelope.context, tag: None });
+        patterns.iter().any(|pattern| self.matcher.has_receive_with_pattern(pattern))
+            && self.matcher.iter_receives().nth(1).is_some()
+            && pair.inbound.iter_complete_successors(sequence).any(|successor| {
+                successor.context == envelope.context
+                    && successor.tag != envelope.tag
+                    && std::mem::replace(&mut checked_tag, successor.tag) != successor.tag
+                    && self.matcher.find_receive(successor).is_some_and(|(_, request)| request.pattern.tag.is_none())
+                    && self
+                        .matcher
+                        .iter_receives()
+                        .any(|(id, _, request)| id != receive_id && request.pattern.selects_envelope(successor))
+            })
+    }
+
     /// Returns whether a posted receive or a probe may wait for a payload.
     #[inline]
     pub fn awaits_payloads(&self) -> bool {
@@ -115,13 +172,12 @@ impl Matching {
                 self.held.add_pattern(&pattern);
             }
         }
-        self.held.candidates.insert(Pattern { source: Some(source), context, tag: Some(tag) });
+        self.held.add_candidates(source, context, tag);
     }
 
     /// Records that the payload of `segment` is about to be stored or deferred.
     pub fn record_segment(&mut self, source: u32, segment: &Segment) {
-        let (context, tag) = (segment.class.context, Some(segment.tag));
-        self.held.candidates.insert(Pattern { source: Some(source), context, tag });
+        self.held.add_candidates(source, segment.class.context, segment.tag);
     }
 
     /// Makes the next calls of [`poll_held_match`](Self::poll_held_match) examine every held message.
@@ -141,10 +197,12 @@ impl Matching {
     pub fn poll_held_match(&mut self, pairs: &mut PairTable) -> Option<Match> {
         while let Some(pattern) = self.held.candidates.pop_first() {
             let can_match = |matching: &mut Self, message: FoundMessage| {
-                let Some((_, request)) = matching.matcher.find_receive(&message.1) else { return false };
+                let Some((receive_id, request)) = matching.matcher.find_receive(&message.1) else { return false };
                 let pattern = request.pattern;
                 matching.find_first_message(&pattern, message.1.source) == Some(message)
-                    && (pattern.source.is_some() || is_payload_available(pairs, message))
+                    && (pattern.source.is_some()
+                        || matching.blocks_successor(pairs, receive_id, message)
+                        || matching.is_payload_available(pairs, &pattern, message))
             };
             if let Some(message) = self.search_sources(&pattern, can_match) {
                 self.held.candidates.insert(pattern);
@@ -177,7 +235,7 @@ impl Matching {
     /// Gives `message` to the first receive that selects it. If that receive fails, the message remains.
     fn match_held_message(&mut self, pairs: &mut PairTable, (id, envelope, sequence): FoundMessage) -> Option<Match> {
         let Envelope { source, context, tag, .. } = envelope;
-        self.held.candidates.extend([None, Some(tag)].map(|tag| Pattern { source: Some(source), context, tag }));
+        self.held.add_candidates(source, context, tag);
         let operation = OperationId(self.matcher.find_receive(&envelope).expect("the message is held").0);
         let request = self.remove_receive(operation).expect("the receive is posted");
         let pattern = request.pattern;
@@ -187,6 +245,9 @@ impl Matching {
         }
         if !self.selects_message(&pattern) || !self.matcher.has_receive_with_pattern(&pattern) {
             self.held.patterns.remove(&create_key(&pattern));
+        } else if pairs.has_deferred_messages() {
+            // A message of another source may have waited for this one's room.
+            self.held.candidates.insert(pattern);
         }
         self.wake_probe(pairs);
         Some(Match { source, sequence, operation, buffer: buffer? })
@@ -208,7 +269,7 @@ impl Matching {
             });
             probed.or_else(|| {
                 self.search_sources(pattern, |matching, message| {
-                    !is_held(matching, message) && is_payload_available(pairs, message)
+                    !is_held(matching, message) && matching.is_payload_available(pairs, pattern, message)
                 })
             })
         };

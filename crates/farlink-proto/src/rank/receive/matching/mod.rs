@@ -86,7 +86,7 @@ impl Matching {
     ) -> Option<Match> {
         let Some((id, envelope, sequence)) = self.find_available_message(pairs, &request.pattern) else {
             if (request.pattern.source.is_none() || !self.held.is_empty()) && self.selects_message(&request.pattern) {
-                self.held.add_pattern(&request.pattern);
+                self.held.add_receive(&request.pattern);
             }
             self.matcher.insert_receive(operation.0, request.pattern, request);
             return None;

@@ -1,6 +1,6 @@
 //! The sender's side of envelope credit: which messages may be sent, and which wait.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Range;
 
 use crate::wire::INITIAL_SEQUENCE;
@@ -8,6 +8,8 @@ use crate::wire::routed::Selector;
 
 /// Beyond this many, the demands without a message are forgotten. The receiver repeats those that still apply.
 const MAX_DEMAND_COUNT: usize = 1024;
+/// Beyond this many, the selectors of admitted messages are forgotten, except those of the last demand's window.
+const MAX_ADMITTED_SELECTOR_COUNT: usize = 8192;
 
 /// Numbers the messages to one peer and admits them in order.
 ///
@@ -26,8 +28,10 @@ pub struct SendCredit {
     indexed_end: u64,
     /// Demands that no waiting message has matched yet.
     demands: BTreeSet<Selector>,
-    /// The last demand that a message has matched, and that message.
-    served_demand: Option<(Selector, u64)>,
+    /// The credit that the last served demand has given.
+    demanded_end: u64,
+    /// For each selector, the last message that matches it and that a demand has admitted.
+    last_admitted: BTreeMap<Selector, u64>,
 }
 
 fn list_selectors((context, tag): (u64, u32)) -> [Selector; 2] {
@@ -45,7 +49,8 @@ impl SendCredit {
             waiting_index: BTreeSet::new(),
             indexed_end: 0,
             demands: BTreeSet::new(),
-            served_demand: None,
+            demanded_end: 0,
+            last_admitted: BTreeMap::new(),
         }
     }
 
@@ -71,17 +76,19 @@ impl SendCredit {
         let sequence = self.next_sequence;
         self.next_sequence += 1;
         if sequence < self.credit {
+            self.record_admission(sequence, channel);
             return sequence..self.next_sequence;
         }
         self.waiting.push_back(channel);
         let demand = list_selectors(channel).into_iter().find(|selector| self.demands.remove(selector));
-        demand.map_or(0..0, |selector| self.serve_demand(selector, sequence))
+        demand.map_or(0..0, |_| self.serve_demand(sequence))
     }
 
     /// Handles a demand that the receiver made when it had the envelopes below `received_end`. Returns the messages
     /// that are now admitted.
     pub fn handle_demand(&mut self, selector: Selector, received_end: u64) -> Range<u64> {
-        if self.served_demand.is_some_and(|(served, sequence)| served == selector && sequence >= received_end) {
+        // A matching message is in flight. If it is not enough, the receiver repeats the demand.
+        if self.last_admitted.get(&selector).is_some_and(|sequence| *sequence >= received_end) {
             return 0..0;
         }
         for sequence in self.indexed_end.max(self.credit)..self.next_sequence {
@@ -90,7 +97,7 @@ impl SendCredit {
         }
         self.indexed_end = self.next_sequence;
         if let Some(&(_, sequence)) = self.waiting_index.range((selector, 0)..=(selector, u64::MAX)).next() {
-            return self.serve_demand(selector, sequence);
+            return self.serve_demand(sequence);
         }
         if self.demands.len() >= MAX_DEMAND_COUNT {
             self.demands.clear();
@@ -107,9 +114,19 @@ impl SendCredit {
         if is_unmatched { self.raise_credit(self.next_sequence) } else { admitted }
     }
 
-    fn serve_demand(&mut self, selector: Selector, sequence: u64) -> Range<u64> {
-        self.served_demand = Some((selector, sequence));
-        self.raise_credit(sequence + 1 + self.guaranteed_count)
+    fn serve_demand(&mut self, sequence: u64) -> Range<u64> {
+        self.demanded_end = sequence + 1 + self.guaranteed_count;
+        self.raise_credit(self.demanded_end)
+    }
+
+    #[inline]
+    fn record_admission(&mut self, sequence: u64, channel: (u64, u32)) {
+        if sequence < self.demanded_end {
+            if self.last_admitted.len() >= MAX_ADMITTED_SELECTOR_COUNT {
+                self.last_admitted.retain(|_, admitted| *admitted + self.guaranteed_count >= sequence);
+            }
+            self.last_admitted.extend(list_selectors(channel).map(|selector| (selector, sequence)));
+        }
     }
 
     /// Returns the messages that are now admitted.
@@ -117,6 +134,7 @@ impl SendCredit {
         let admitted = self.credit..credit.min(self.next_sequence);
         for sequence in admitted.clone() {
             let channel = self.waiting.pop_front().expect("each message beyond the credit waits");
+            self.record_admission(sequence, channel);
             for selector in list_selectors(channel).into_iter().filter(|_| sequence < self.indexed_end) {
                 self.waiting_index.remove(&(selector, sequence));
             }
