@@ -275,6 +275,12 @@ Decisions:
 - [A short outage after the join ended the campaign](bug-attempts-without-backoff.md)
 - [`launch` killed the checkpoint of a model that handles errors](bug-launch-kills-a-checkpoint.md)
 - [The loss of a batch host ended the example's chain](bug-lost-batch-host-ends-the-chain.md)
+- [After a rollback, `launch` did not test the lock of a late writer](bug-rollback-skips-a-lock.md)
+- [An attempt's own start checkpoint became unusable](bug-start-checkpoint-becomes-unusable.md)
+- [`launch` killed the checkpoint of a site that heard all others](bug-launch-kills-a-checkpoint-beside-a-cut.md)
+- [A job that was requeued before its first attempt exited with 0](bug-requeue-before-the-first-attempt.md)
+- [The example's chain ended if Slurm gave up a running batch host](bug-live-batch-host-is-given-up.md)
+- [A cut between the finish and the deadline leaves one site with status 75](bug-cut-between-finish-and-deadline.md)
 - [The example gave up healthy nodes after a restart of Slurm's controller](bug-refused-step-counts-as-a-dead-node.md)
 - [The first launch after an upgrade discarded a supplied checkpoint](bug-upgrade-discards-a-supplied-checkpoint.md)
 - [`status` showed a success after launches that had stopped with status 6](bug-status-after-a-launch-without-a-checkpoint.md)

@@ -27,9 +27,11 @@ trap : TERM USR1 USR2
 state_directory=nodes-$SLURM_JOB_ID
 # watch_batch_host.sh sets this variable, and runs the rest of this script on another node.
 if [ -z "${FARLINK_LOST_HOST:-}" ]; then
-  # If the script has reached its end before a requeue, as after a preemption, the other sites have stopped.
-  [ "${SLURM_RESTART_COUNT:-0}" = 0 ] || [ -d "$state_directory" ] || exit 0
-  [ ! -d "$state_directory/submitted" ] || exit 0
+  # Slurm also requeues a job whose script has ended, as after a preemption.
+  if [ "${SLURM_RESTART_COUNT:-0}" != 0 ] && { [ -e "$state_directory/stopped" ] || [ -d "$state_directory/submitted" ]; }; then
+    echo "job $SLURM_JOB_ID was requeued after it had stopped the other sites or submitted its successor"
+    exit 0
+  fi
   rm -rf "$state_directory"
   mkdir "$state_directory"
   # Slurm deletes its copy of this script together with the job, and has it only on this node.
@@ -48,5 +50,6 @@ case $status in
     status=$?
     ;;
 esac
-[ -n "${FARLINK_LOST_HOST:-}" ] || rm -rf "$state_directory"
+# The other sites stop with this launch only if they have agreed on an attempt with it.
+[ ! -e "$state_directory/started" ] || touch "$state_directory/stopped"
 exit $status

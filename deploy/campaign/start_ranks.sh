@@ -8,6 +8,7 @@ shift 2
 [ -z "${FARLINK_LOST_HOST:-}" ] || exit 75
 state_directory=nodes-$SLURM_JOB_ID
 mkdir -p "$state_directory"
+touch "$state_directory/started"
 used=$state_directory/used silent=$state_directory/silent allocated=$state_directory/allocated
 
 # Repeats a query for 10 minutes while Slurm's controller does not answer.
@@ -32,7 +33,9 @@ export SLURM_OVERLAP=1
 for rank in $FARLINK_SILENT_RANKS; do sed -n "$((rank * node_count / rank_count + 1))p" "$used"; done >> "$silent"
 query_slurm sinfo --noheader --Node --dead --format %N >> "$silent"
 node_list=$(query_slurm squeue --noheader --jobs "$SLURM_JOB_ID" --format %N)
-scontrol show hostnames "${node_list:?squeue does not list this job}" > "$allocated"
+# `farlink launch` outlives its job if only slurmd has died on the batch host.
+[ -n "$node_list" ] || exit 75
+scontrol show hostnames "$node_list" > "$allocated"
 # The ranks of a node that has crashed may have been declared as ended, and not as silent.
 if [ -e "$used" ]; then
   dead_nodes=$(grep -xFf "$allocated" "$used" | grep -vxFf "$silent" | list_dead_nodes)

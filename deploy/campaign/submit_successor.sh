@@ -4,10 +4,11 @@
 set -eu
 state_directory=nodes-$SLURM_JOB_ID
 mkdir "$state_directory/submitted"
-unset FARLINK_LOST_HOST
+begin_time=${FARLINK_SUCCESSOR_BEGIN:-}
+unset FARLINK_LOST_HOST FARLINK_SUCCESSOR_BEGIN
 for delay in 5 15 45 120 0; do
   sbatch --partition "$SLURM_JOB_PARTITION" ${SLURM_JOB_ACCOUNT:+--account "$SLURM_JOB_ACCOUNT"} \
-    ${SLURM_JOB_QOS:+--qos "$SLURM_JOB_QOS"} "$state_directory/successor.sbatch" "$@" && exit
+    ${SLURM_JOB_QOS:+--qos "$SLURM_JOB_QOS"} ${begin_time:+--begin "$begin_time"} "$state_directory/successor.sbatch" "$@" && exit
   sleep $delay
 done
 exit 1

@@ -30,5 +30,6 @@ unset $(env | sed -n 's/^\(SLURM_[A-Z_]*\)=.*/\1/p' | grep -vx 'SLURM_\(CONF\|JO
 rm -f ./*."$1".campaign.lock
 # This launch ends with status 76 at every site. If another site does not answer, SIGUSR1 ends it with 75.
 FARLINK_LOST_HOST=$batch_host timeout --preserve-status --signal USR1 10m sh "nodes-$SLURM_JOB_ID/successor.sbatch" "$@"
-[ $? != 1 ] || ./submit_successor.sh "$@"
+# Status 1 may mean that the launch on the batch host still runs. It ends after the job, and the successor must start later.
+[ $? != 1 ] || FARLINK_SUCCESSOR_BEGIN=now+3minutes ./submit_successor.sh "$@"
 scancel "$SLURM_JOB_ID"

@@ -152,8 +152,8 @@ test_slurm_campaign_silent_node() {
   wait_for_output '"outcome":"too_few_nodes","exit_status":76,.*"attempt":3,' cat ../atmosphere.log
 }
 
-# Starts a campaign, and kills the daemon of the ocean's batch host and the processes that it has started. Sets `node`.
-crash_batch_host() {
+# Starts a campaign in which the ocean has a spare node. Sets `node` to the ocean's batch host.
+start_watched_campaign() {
   mpi=mpich process_interface=pmi2 extra_node_count=4
   prepare_campaign 2 1
   sed -i 's/^#SBATCH --nodes=.*/& --exclude=localhost/' ocean.sbatch
@@ -162,8 +162,13 @@ crash_batch_host() {
   submit_campaign
   wait_for_attempt 1
   wait_for_output watch_batch_host squeue --steps --jobs "${job_ids[ocean]}" --format %j
-  local pids
   node=$(squeue --noheader --jobs "${job_ids[ocean]}" --format %B)
+}
+
+# Starts a campaign, and kills the daemon of the ocean's batch host and the processes that it has started. Sets `node`.
+crash_batch_host() {
+  start_watched_campaign
+  local pids
   mapfile -t pids < <(grep -lsz "^SLURMD_NODENAME=$node\$" /proc/[0-9]*/environ | cut -d / -f 3)
   mapfile -t -O ${#pids[@]} pids < <(ps -o ppid= -p "${pids[*]}" | tr -d ' ' | grep -xFf <(pgrep -x slurmstepd))
   # Children come first: the kernel would continue the stopped processes of a group whose parent has ended.
@@ -193,6 +198,51 @@ test_slurm_campaign_rebooted_batch_host() {
   wait_for_state ocean PENDING
   scontrol update "JobId=${job_ids[ocean]}" StartTime=now
   expect_native_checksum
+}
+
+# `farlink launch` keeps running on the batch host, and outlives its job.
+test_slurm_campaign_lost_daemon_of_batch_host() {
+  start_watched_campaign
+  kill -KILL "$(< "../slurmd-$node.pid")"
+  scontrol update "NodeName=$node" State=DOWN Reason=test
+  wait_for_output 'has lost its batch host' cat "nodes-${job_ids[ocean]}/watcher.log"
+  wait_for_state ocean CANCELLED
+  wait_for_output '"outcome":"too_few_nodes","exit_status":76,' cat ../ocean.log
+  wait_for_output '"outcome":"too_few_nodes","exit_status":76,' cat ../atmosphere.log
+  scontrol update "JobId=$(squeue --noheader --name ocean --states PENDING --format %i)" StartTime=now
+  expect_native_checksum
+}
+
+# The ocean should get a successor. Slurm ends the whole job, and with it the step of watch_batch_host.sh.
+test_known_issue_live_batch_host_that_is_set_down_ends_the_chain() {
+  start_watched_campaign
+  scontrol update "NodeName=$node" State=DOWN Reason=test
+  wait_for_state ocean FAILED
+  [[ $(squeue --noheader --states all --name ocean --format %i) == "${job_ids[ocean]}" ]]
+}
+
+# A requeued job would wait for 2 minutes.
+requeue_ocean() {
+  scontrol requeue "${job_ids[ocean]}"
+  wait_for_state ocean PENDING
+  # slurmd refuses a start within the second in which it has revoked the job's credential.
+  sleep 2
+  scontrol update "JobId=${job_ids[ocean]}" StartTime=now
+}
+
+# A requeued job continues the campaign unless its launch has stopped the other sites.
+test_slurm_campaign_requeue() {
+  prepare_campaign 1 1
+  start_relays
+  job_ids[ocean]=$(sbatch --parsable ocean.sbatch ocean ./run_model)
+  wait_for_output 'waiting for the' cat ../ocean.log
+  requeue_ocean
+  job_ids[atmosphere]=$(sbatch --parsable atmosphere.sbatch atmosphere ./run_model)
+  wait_for_attempt 1
+  requeue_ocean
+  wait_for_output '"outcome":"other_site_failed"' cat ../atmosphere.log
+  wait_for_output 'was requeued after it had stopped the other sites' cat ../ocean.log
+  wait_for_state ocean COMPLETED
 }
 
 test_slurm_campaign_cancellation() {

@@ -176,18 +176,23 @@ impl History {
 
     /// Iterates over the attempts whose ranks may still write a checkpoint that matters.
     pub(crate) fn iter_recent_attempts(&self) -> impl Iterator<Item = Attempt> {
-        self.iter_late_attempts().chain(&self.last_attempt).copied()
+        self.iter_attempts_for_start(self.get_start_checkpoint())
     }
 
-    fn iter_late_attempts(&self) -> impl Iterator<Item = &Attempt> {
-        let earlier = self.iter_unpassed_writers().flat_map(|(_, attempts)| attempts);
+    /// The same before a start from `checkpoint`, which may be a rollback.
+    pub(crate) fn iter_attempts_for_start(&self, checkpoint: u64) -> impl Iterator<Item = Attempt> {
+        self.iter_late_attempts(checkpoint.min(self.get_start_checkpoint())).chain(&self.last_attempt).copied()
+    }
+
+    fn iter_late_attempts(&self, start_checkpoint: u64) -> impl Iterator<Item = &Attempt> {
+        let earlier = self.iter_unpassed_writers(start_checkpoint).flat_map(|(_, attempts)| attempts);
         earlier.chain(self.late_writer.iter().flat_map(|(_, attempts)| attempts))
     }
 
     /// A writer that a start has passed matters again after a rollback.
-    fn iter_unpassed_writers(&self) -> impl Iterator<Item = &(LateWriteRange, Vec<Attempt>)> {
+    fn iter_unpassed_writers(&self, start_checkpoint: u64) -> impl Iterator<Item = &(LateWriteRange, Vec<Attempt>)> {
         let writers = self.observations.rollback_writers.iter();
-        writers.filter(|(range, _)| self.get_start_checkpoint() <= range.writer.newest_checkpoint)
+        writers.filter(move |(range, _)| start_checkpoint <= range.writer.newest_checkpoint)
     }
 
     /// Returns whether the first new checkpoint of the last attempt is unusable, because an earlier rank may write it.
@@ -198,19 +203,23 @@ impl History {
     /// Returns pairs of checkpoints. No restart uses a checkpoint of the last attempt that follows the first of a pair, and
     /// precedes the second common checkpoint after the other.
     pub fn list_skipped_ranges(&self) -> Vec<(u64, u64)> {
-        let find_limits = |range: LateWriteRange| {
-            (range.completed_checkpoint.max(self.get_start_checkpoint()), range.writer.newest_checkpoint)
-        };
+        let find_limits = |range: LateWriteRange| (range.completed_checkpoint, range.writer.newest_checkpoint);
         self.iter_late_write_ranges().map(find_limits).collect()
     }
 
+    /// No range extends to the checkpoint of the last attempt: `origins` has the decision on that and every earlier one.
     pub(crate) fn iter_late_write_ranges(&self) -> impl Iterator<Item = LateWriteRange> {
+        let start_checkpoint = self.get_start_checkpoint();
         let latest = self.late_writer.iter().map(|&(writer, _)| LateWriteRange { completed_checkpoint: 0, writer });
-        latest.chain(self.iter_unpassed_writers().map(|(range, _)| *range))
+        let ranges = latest.chain(self.iter_unpassed_writers(start_checkpoint).map(|(range, _)| *range));
+        ranges.map(move |range| LateWriteRange {
+            completed_checkpoint: range.completed_checkpoint.max(start_checkpoint),
+            ..range
+        })
     }
 
     pub(crate) fn count_late_attempts(&self) -> usize {
-        BTreeSet::from_iter(self.iter_late_attempts().map(|attempt| attempt.id)).len()
+        BTreeSet::from_iter(self.iter_late_attempts(self.get_start_checkpoint()).map(|attempt| attempt.id)).len()
     }
 
     /// Returns the checkpoint of the last attempt, or 0.

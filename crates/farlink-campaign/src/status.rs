@@ -29,6 +29,8 @@ pub(crate) struct Status {
     /// The last proposal, which remains during and after its attempt.
     pub proposal_id: Option<u64>,
     pub is_running: bool,
+    /// Whether the site does not hear some site, after its launcher has started an attempt.
+    pub is_cut: bool,
     /// The newest checkpoint that the site has listed beside the command of that attempt, or 0.
     pub newest_checkpoint: u64,
     /// The report on the last attempt whose command has ended.

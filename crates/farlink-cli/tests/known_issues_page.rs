@@ -34,6 +34,10 @@ fn known_issues_name_exactly_their_tests() {
     for directory in ["crates", "tests/system"] {
         collect_test_names(&repository.join(directory), &mut test_names);
     }
+    for entry in fs::read_dir(repository.join("tests/batch_systems")).unwrap() {
+        let source = fs::read_to_string(entry.unwrap().path()).unwrap();
+        test_names.extend(source.lines().filter_map(|line| parse_test_name(line.strip_prefix("test_")?)));
+    }
     let without_test = Vec::from_iter(listed_names.difference(&test_names));
     let without_row = Vec::from_iter(test_names.difference(&listed_names));
     assert!(without_test.is_empty(), "known-issues.md names tests that do not exist: {without_test:?}");

@@ -230,6 +230,7 @@ impl Launcher {
                 self.actions.extend(selection.warning.clone().map(Action::ReportWarning));
                 let (earlier_ranks, next_listing_time, end_time) =
                     (None, None, now + self.compute_listing_timeout(now));
+                let earlier_attempts = self.history.iter_attempts_for_start(attempt.checkpoint).collect();
                 self.phase = Phase::Preparing(Preparation {
                     attempt,
                     selection,
@@ -240,7 +241,7 @@ impl Launcher {
                 });
                 self.ended_attempt = self.history.get_last_attempt();
                 // This precedes the listing, which then has all checkpoints of the ranks that have ended.
-                self.actions.push_back(Action::FindRunningAttempts(self.history.iter_recent_attempts().collect()));
+                self.actions.push_back(Action::FindRunningAttempts(earlier_attempts));
             }
         }
     }

@@ -308,7 +308,8 @@ impl Launcher {
         let deadline_stop = self.is_deadline_near(now).then(|| self.describe_deadline());
         let is_overdue = self.find_deadline().is_some_and(|deadline| now >= deadline);
         let grace_period = self.compute_grace_period();
-        let is_cut = !(0..self.link_times.len()).all(|site| self.is_linked(now, site));
+        let is_cut = !self.is_linked_to_all_sites(now)
+            || self.iter_members().any(|peer| peer.is_live(now) && peer.status.is_cut);
         let Phase::Attempting(state) = &mut self.phase else { return };
         state.fault = state.fault.take().or(fault.or(timeout).map(|fault| (now, fault)));
         state.stop_request = state.stop_request.take().or(deadline_stop.clone());

@@ -294,6 +294,7 @@ impl Launcher {
     /// Returns the request for the relays. Its notice has a new sequence number whenever the relays must pass it on.
     pub fn create_request(&mut self, now: Time) -> CampaignRequest {
         self.status.known_launchers = self.peers.list_known_launchers(now);
+        self.status.is_cut = self.started_count > 0 && !self.is_linked_to_all_sites(now);
         let interval = if self.is_steady() { STEADY_NOTICE_INTERVAL } else { NOTICE_INTERVAL };
         let notice = match &self.publication {
             Some((notice, status, time)) if *status == self.status && now - *time < interval => notice.clone(),
@@ -377,6 +378,10 @@ impl Launcher {
         self.link_times[site].is_some_and(|time| now - time < LINK_THRESHOLD)
     }
 
+    fn is_linked_to_all_sites(&self, now: Time) -> bool {
+        (0..self.link_times.len()).all(|site| self.is_linked(now, site))
+    }
+
     fn is_deadline_near(&self, now: Time) -> bool {
         let margins = self.iter_members().map(|peer| peer.status.deadline_margin);
         let margin = margins.fold(self.settings.deadline_margin, Duration::max);
@@ -439,8 +444,7 @@ impl Launcher {
 
     fn advance_linger(&mut self, now: Time, stop_time: Time, link_time: Time) {
         self.request_last_listing(now);
-        let is_linked = (0..self.link_times.len()).all(|site| self.is_linked(now, site));
-        let link_time = if is_linked { link_time.max(self.wait_start_time) } else { now };
+        let link_time = if self.is_linked_to_all_sites(now) { link_time.max(self.wait_start_time) } else { now };
         self.phase = Phase::Lingering { stop_time, link_time };
         let (outcome, _) = self.status.stop.as_ref().expect("a lingering launcher has stopped");
         // A site that misses the end of a finished campaign would be submitted again, and wait for the others in vain.

@@ -9,7 +9,7 @@ use farlink_proto::{Cause, SignalRequest, Time};
 
 use crate::SITE_COUNT;
 use crate::model::LAST_STEP;
-use crate::world::World;
+use crate::world::{FAILURE_TIMEOUT, World};
 
 impl World {
     fn set_time_limits(&mut self, seconds: u64) {
@@ -187,6 +187,40 @@ fn checkpoint_after_a_failed_link_may_last_until_a_restart_is_possible() {
         assert!(expected_seconds.contains(&(world.now - cut_time).as_secs_f64()), "{:?}", world.now - cut_time);
         world.expect_outcome(Finished, "attempt 2");
     }
+}
+
+/// The second site still hears both others. Their commands may end long before its own.
+#[test]
+fn checkpoint_of_a_site_beside_a_failed_link_may_last_until_a_restart_is_possible() {
+    for have_others_ended in [false, true] {
+        let mut world = World::start_campaign(7, |world| {
+            for (index, site) in world.sites.iter_mut().enumerate() {
+                site.ignores_termination = index == 1 || !have_others_ended;
+            }
+        });
+        let cut_time = world.now;
+        world.network.pair_cut_ends.insert((0, 2), cut_time + Duration::from_secs(50));
+        world.run_until(|world| world.now - cut_time >= FAILURE_TIMEOUT);
+        world.fail_run(0, Cause::LinkDown { sites: Default::default(), timeout: FAILURE_TIMEOUT });
+        world.run_until(|world| world.processes[1].command.is_none());
+        assert!((50.0..55.0).contains(&(world.now - cut_time).as_secs_f64()), "{:?}", world.now - cut_time);
+        world.expect_outcome(Finished, "attempt 2");
+    }
+}
+
+/// The first site should finish too. It observes the same as if another site's command had failed behind the cut, and that
+/// site had asked for a successor.
+#[test]
+fn known_issue_cut_between_the_finish_and_the_deadline_asks_for_a_successor_at_one_site() {
+    let mut world = World::start_campaign(LAST_STEP, |_| {});
+    let (end_time, deadline) = (world.now + Duration::from_secs(5), world.now + Duration::from_secs(12));
+    world.processes[1].command.as_mut().unwrap().exit = Some((end_time, CommandExit::Success));
+    world.processes[0].launcher.as_mut().unwrap().shorten_allocation(deadline);
+    world.run_until(|world| world.now >= end_time);
+    world.network.cut_ends[0] = deadline + Duration::from_secs(3);
+    world.run_until(|world| !world.processes.iter().any(|process| process.is_active()));
+    let kinds = Vec::from_iter(world.processes.iter().map(|process| process.outcome.as_ref().unwrap().kind));
+    assert_eq!(kinds, [Deadline, Finished, Finished]);
 }
 
 /// The sites should ask for successors. Slurm preempts a job with the same SIGTERM as `scancel`, and no launcher asks it why.

@@ -20,6 +20,8 @@ pub struct Network {
     pub tables: Vec<NoticeTable>,
     /// By site, when its link works again.
     pub cut_ends: Vec<Time>,
+    /// By a pair of sites in ascending order, when the link between only those works again.
+    pub pair_cut_ends: BTreeMap<(usize, usize), Time>,
     /// By relay, when it runs again.
     pub restart_times: Vec<Time>,
     /// The probability of a loss, of a repetition and of a delay of many seconds.
@@ -32,6 +34,7 @@ impl Network {
         Self {
             tables: (0..site_count * RELAYS_PER_SITE).map(|_| NoticeTable::default()).collect(),
             cut_ends: vec![Time(0); site_count],
+            pair_cut_ends: BTreeMap::new(),
             restart_times: vec![Time(0); site_count * RELAYS_PER_SITE],
             fault_probability: 0.0,
             messages: BTreeMap::new(),
@@ -39,7 +42,9 @@ impl Network {
     }
 
     pub fn is_linked(&self, now: Time, first_site: usize, second_site: usize) -> bool {
-        first_site == second_site || self.cut_ends[first_site].max(self.cut_ends[second_site]) <= now
+        let pair = (first_site.min(second_site), first_site.max(second_site));
+        let cut_end = self.cut_ends[first_site].max(self.cut_ends[second_site]);
+        first_site == second_site || (cut_end <= now && self.pair_cut_ends.get(&pair).is_none_or(|time| *time <= now))
     }
 
     pub fn send_message(&mut self, now: Time, random: &mut ChaCha8Rng, message: Message) {

@@ -263,3 +263,48 @@ fn checkpoint_of_a_late_writer_at_the_end_of_a_launch_does_not_count_as_supplied
     world.submit_all_sites();
     world.expect_outcome(Finished, "attempt 2");
 }
+
+/// The late writer keeps its lock, and overwrites the last checkpoint of the first launch after the rollback.
+#[test]
+fn lock_of_a_late_writer_that_a_restart_has_passed_is_tested_after_a_rollback() {
+    let mut world = World::start_campaign(39, |world| {
+        world.use_several_files();
+        world.sites[0].settings.max_attempts = 3;
+    });
+    world.pause_rank(0, Time(u64::MAX), true);
+    for run in [1, 2] {
+        world.run_until(|world| world.runs.get(run).is_some_and(|run| run.step == 54));
+        world.kill_ranks(0);
+    }
+    world.expect_outcome(SiteFailed { site: 0 }, "--max-attempts (3)");
+    roll_back_campaign(&mut world);
+    world.run_until(|world| world.runs.first().is_some_and(|run| run.step == 39));
+    world.signal_run(0);
+    assert!(world.sites.iter().all(|site| site.disk.keys().last() == Some(&40)));
+    world.sites[0].paused_ranks[0].resume_time = world.now;
+    world.processes.clear();
+    world.submit_all_sites();
+    assert_eq!(world.inspect_start(0), (35, true));
+}
+
+/// The other sites complete checkpoint 20 beside a silent rank. A signal ends the second attempt before that number.
+#[test]
+fn start_checkpoint_below_the_newest_one_of_a_late_writer_stays_usable() {
+    for has_retention in [false, true] {
+        let mut world = World::start_campaign(20, World::use_several_files);
+        for process in &mut world.processes[1..] {
+            process.command.as_mut().unwrap().pending_checkpoint = Some((20, world.now));
+        }
+        world.pause_rank(0, Time(u64::MAX), false);
+        world.run_until(|world| world.runs.get(1).is_some_and(|run| run.step == 16));
+        world.signal_run(1);
+        world.submit_all_sites();
+        world.run_until(|world| world.runs.get(2).is_some_and(|run| run.step == 29));
+        for site in world.sites.iter_mut().filter(|_| has_retention) {
+            site.disk.retain(|step, _| *step == 0 || *step >= 17);
+        }
+        world.kill_ranks(crate::SITE_COUNT);
+        world.expect_outcome(Finished, "attempt 4");
+        assert_eq!(world.list_start_checkpoints(), [0, 15, 17, 17]);
+    }
+}
