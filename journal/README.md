@@ -137,9 +137,11 @@ Bugs:
 - [Ranks that waited in turn for a slow link were declared unreachable](bug-waiting-for-a-turn.md)
 - [Four ways in which a usable link ended a job](bug-false-link-failures.md)
 - [A link that slowed and kept its buffer was declared cut](bug-long-queue-taken-for-a-cut.md)
+- [The evidence of a long queue can be lost or false (open)](bug-queue-evidence-lost-or-false.md)
 - [Short cuts beside paused relays added up to a payload stall](bug-paused-relay-takes-full-size-probes.md)
 - [A payload stall beside many named runs counted as a cut](bug-long-probes-in-a-payload-stall.md)
 - [Pairs did not find the only gateways that passed payload](bug-search-among-stalled-gateways.md)
+- [A rank suspended its only route to the other site](bug-suspension-of-the-only-route.md)
 - [Tests of the segment size displaced the probes between two outages](bug-segment-tests-displace-probes.md)
 - [Rounded heard times could bring an error forward](bug-rounded-times-bring-an-error-forward.md)
 - [Payload stalls added up for a rank that was cut off during their gap](bug-stalls-add-up-across-a-missed-gap.md)

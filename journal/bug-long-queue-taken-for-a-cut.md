@@ -22,6 +22,6 @@ A socket's progress counts only from 1.2 s after its first. A resumed relay, or 
 **Cost.** While such a queue drains, the death of a rank at the other site, or a cut, is timed from the last delivery. A status has one more byte for each site.
 
 **Open.** Heartbeats are at least 5 ms apart. If the link needs `failure_timeout` for what it carried in those, it still counts as cut: with the default, 10 Gbps would have to drop below about 0.2 Mbps (calculated).
-Behind a proxy that terminates TCP, the sender of a one-way queue gets no late acknowledgments (not tested).
+Behind a proxy that terminates TCP, the sender of a one-way queue gets no late acknowledgments (not tested). [A restart, loss and a flapping link](bug-queue-evidence-lost-or-false.md) mislead the monitor.
 
 **Tests.** `job_survives_a_queue_that_outlasts_the_timeout`, `cut_after_a_long_queue_is_an_error_in_time`, `known_issue_queue_whose_heartbeats_are_a_timeout_apart_counts_as_a_cut`. The finder's script passes on real processes.

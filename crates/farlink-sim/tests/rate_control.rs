@@ -2,6 +2,8 @@
 
 mod seeds;
 
+use rayon::prelude::*;
+
 use self::seeds::{run_seeds, simulate_text};
 
 /// Returns each exchange's time divided by the floor, for exchanges of 2.4 s at `megabits_per_second` that start
@@ -62,16 +64,24 @@ fn first_exchange_of_relays_that_have_just_started_is_not_slow() {
     });
 }
 
+/// Returns the number of TCP's retransmission timeouts in a first exchange behind a queue of one round trip.
+fn count_startup_timeouts(seed: u64) -> u64 {
+    let text = r#"site = [{ name = "a", ranks = 4 }, { name = "b", ranks = 4 }]
+        link = { rate = "400 Mbps", round_trip = "45ms", queue = "45ms" }
+        workload = { exchanges = 1, bytes = "40 MB", pairs = 12, control_messages = 200 }"#;
+    simulate_text(seed, text).measurements.counters["network.retransmission_timeouts"]
+}
+
 /// An overflow drops heartbeats too, and a silence of the peer makes the ranks resend.
 #[test]
 fn startup_does_not_overflow_a_queue_of_one_round_trip() {
-    run_seeds(32, |seed| {
-        let text = r#"site = [{ name = "a", ranks = 4 }, { name = "b", ranks = 4 }]
-            link = { rate = "400 Mbps", round_trip = "45ms", queue = "45ms" }
-            workload = { exchanges = 1, bytes = "40 MB", pairs = 12, control_messages = 200 }"#;
-        let counters = simulate_text(seed, text).measurements.counters;
-        assert_eq!(counters["network.retransmission_timeouts"], 0, "seed {seed}: {counters:?}");
-    });
+    run_seeds(32, |seed| assert_eq!(count_startup_timeouts(seed), 0, "seed {seed}"));
+}
+
+/// Correct: no seed has a retransmission timeout. About one in 80 has some.
+#[test]
+fn known_issue_startup_overflows_a_queue_of_one_round_trip_in_some_runs() {
+    assert!((1..2000).into_par_iter().any(|seed| count_startup_timeouts(seed) > 0));
 }
 
 #[test]

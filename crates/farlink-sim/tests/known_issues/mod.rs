@@ -319,3 +319,63 @@ fn known_issue_queue_whose_heartbeats_are_a_timeout_apart_counts_as_a_cut() {
         fault = [{ action = "slow", rate = "700 kbps", exchange = 1, at = "1500ms", duration = "60s" }]"#;
     expect_violation_within(8, text, Promise::NoSpuriousErrors, &["the link between", "made no progress"]);
 }
+
+/// Returns a scenario whose link drops from 50 Mbps to 350 kbps and keeps its buffer of 1.25 MB, which then holds 29 s.
+fn create_long_queue_scenario(other_fault: &str) -> String {
+    format!(
+        r#"failure_timeout = "10s"
+        expect = "either"
+        compression = false
+        site = [{{ name = "ocean", ranks = 1, relays = 1 }}, {{ name = "atmosphere", ranks = 1, relays = 1 }}]
+        link = {{ rate = "50 Mbps", queue = "200ms", mtu = 1500, fixed_queue_size = true }}
+        workload = {{ exchanges = 2, bytes = "30 MB", pairs = 1, control_messages = 20 }}
+        fault = [{{ action = "slow", rate = "350 kbps", exchange = 1, at = "3s", duration = "40s" }}, {other_fault}]"#
+    )
+}
+
+/// Requires a seed under which `other_fault` makes a long queue count as a cut, and the queue alone only delays.
+#[track_caller]
+fn expect_false_cut_in_long_queue(other_fault: &str) {
+    let has_false_cut = |seed| {
+        let report = simulate_seed(seed, &create_long_queue_scenario(other_fault));
+        let symptoms = ["the link between", "made no progress", "no fault justifies"];
+        let mut violations = report.check.promise_results.iter().flat_map(|promise_result| &promise_result.violations);
+        violations.any(|violation| symptoms.iter().all(|symptom| violation.message.contains(symptom)))
+            && simulate_seed(seed, &create_long_queue_scenario("")).check.has_passed()
+    };
+    assert!((0..SEED_COUNT).any(has_false_cut), "no seed has a false cut with {other_fault}");
+}
+
+/// Correct: the restart and the slow link only delay.
+#[test]
+fn known_issue_long_queue_counts_as_a_cut_after_a_relay_restart() {
+    expect_false_cut_in_long_queue(
+        r#"{ action = "kill", relay = "ocean", exchange = 1, at = "4s", duration = "100ms" }"#,
+    );
+}
+
+/// Correct: a link that carries 500 kB in `failure_timeout` + 3 s only delays, at up to 20% loss.
+#[test]
+fn known_issue_long_queue_counts_as_a_cut_with_packet_loss() {
+    expect_false_cut_in_long_queue(r#"{ action = "loss", probability = 0.02 }"#);
+}
+
+/// From 2 s, each direction is open for 0.6 s in turn, and never both.
+///
+/// Correct: the cuts are one outage, which is an error by 10.4 s. Nearly every seed has it later, or not at all.
+#[test]
+fn known_issue_alternating_one_way_cuts_give_a_late_error() {
+    let cut = r#"action = "cut", duration = "700ms", repeat = 30, period = "1300ms""#;
+    let text = format!(
+        r#"failure_timeout = "5s"
+        expect = "either"
+        site = [{{ name = "ocean", ranks = 1, relays = 2 }}, {{ name = "atmosphere", ranks = 1, relays = 2 }}]
+        link = {{ rate = "10 Mbps", round_trip = "45ms", mtu = 1500 }}
+        operations = {{ messages = 100, duration = "10s", max_length = "100 kB" }}
+        fault = [
+            {{ {cut}, from = "ocean", to = "atmosphere", at = "2s" }},
+            {{ {cut}, from = "atmosphere", to = "ocean", at = "2650ms" }},
+        ]"#
+    );
+    expect_violation(&text, Promise::ErrorsNeverHangs, &["failed at", "expected it to complete by 10."]);
+}

@@ -549,7 +549,7 @@ impl RelayConnections {
                 self.close_connection(now, silent, ConnectError::Timeout, timers);
             }
             self.run_forwarder_timer(now, index, timers);
-            let bulk_suspension = self.compute_bulk_suspension(now);
+            let bulk_suspension = self.compute_bulk_suspension(now, index);
             let session = &mut self.sessions[index];
             if session.take_unconfirmed_output(now) {
                 let may_have_lost_frames = session.is_serving();
@@ -562,12 +562,25 @@ impl RelayConnections {
         }
     }
 
-    /// Returns how long a bulk connection that keeps stalling is not replaced. It may be the only route of some pair.
-    fn compute_bulk_suspension(&self, now: Time) -> Duration {
-        match self.sessions.iter().any(|session| session.can_carry_payload(now)) {
+    /// Returns how long the bulk connection to relay `index` is not replaced if it keeps stalling.
+    fn compute_bulk_suspension(&self, now: Time, index: usize) -> Duration {
+        match self.sessions[index].has_repeated_stall(now) && self.has_alternative_routes(now, index) {
             true => MAX_BULK_SUSPENSION.min(compute_stall_timeout(self.identity.job.failure_timeout) / 2),
             false => Duration::ZERO,
         }
+    }
+
+    /// Returns whether other relays can carry payload, and reach every rank of another site that relay `index` reaches.
+    fn has_alternative_routes(&self, now: Time, index: usize) -> bool {
+        let others = self.sessions.iter().enumerate().filter(|(other_index, _)| *other_index != index);
+        let mut usable = others.map(|(_, session)| session).filter(|session| session.can_carry_payload(now)).peekable();
+        let has_usable_relay = usable.peek().is_some();
+        let mut covered = self.identity.get_own_ranks();
+        usable
+            .filter_map(|session| session.get_reachable_ranks(self.run_id))
+            .for_each(|ranks| covered.insert_all(ranks));
+        let reachable = self.sessions[index].get_reachable_ranks(self.run_id);
+        has_usable_relay && reachable.is_none_or(|ranks| covered.contains_all(ranks))
     }
 
     /// Queues a frame on an established control connection.

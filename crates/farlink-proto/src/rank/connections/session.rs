@@ -25,8 +25,8 @@ const REPLACEMENT_TIMEOUT: Duration = Duration::from_millis(1500);
 const BYPASS_MARGIN: Duration = Duration::from_millis(500);
 /// The time in which a new bulk connection gets a grant, and two statuses show that its frame has stalled too.
 const BLOCKAGE_MARGIN: Duration = Duration::from_millis(2500);
-/// A bulk connection that stalls again within twice this time is replaced only after it, unless the rank has no other. Its
-/// relay then announces no route to the rank. Otherwise each pair would search the relays of both sites by timeouts.
+/// A bulk connection that stalls again within twice this time is replaced only after it, if other relays have its routes.
+/// Its relay then announces no route to the rank. Otherwise each pair would search the relays of both sites by timeouts.
 pub(super) const MAX_BULK_SUSPENSION: Duration = Duration::from_secs(8);
 /// More bytes than the hello and the first reports of a bulk connection.
 const MIN_PAYLOAD_LENGTH: u64 = 1 << 10;
@@ -406,6 +406,16 @@ impl RelaySession {
         relay.read < INITIAL_BYTE_COUNT + MIN_PAYLOAD_LENGTH && own.written >= relay.read + MIN_PAYLOAD_LENGTH
     }
 
+    /// Returns whether the bulk connection has stalled repeatedly, within the last [`MAX_BULK_SUSPENSION`].
+    pub fn has_repeated_stall(&self, now: Time) -> bool {
+        self.repeated_stall_time.is_some_and(|time| now - time < MAX_BULK_SUSPENSION)
+    }
+
+    /// Returns the ranks that the relay reaches in the run `run_id`, if it has reported on that.
+    pub fn get_reachable_ranks(&self, run_id: Option<u64>) -> Option<&RankSet> {
+        self.status.as_ref().filter(|status| status.run_id == run_id).map(|status| &status.routes.reachable)
+    }
+
     /// Returns whether the relay serves, answers, and has a bulk connection.
     pub fn can_carry_payload(&self, now: Time) -> bool {
         self.is_serving() && !self.is_suspected(now) && self.get_connection(Lane::Bulk).is_some()
@@ -431,6 +441,58 @@ impl RelaySession {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::rank::api::RankOptions;
+    use crate::rank::connections::RelayConnections;
+    use crate::rank::identity::Identity;
+    use crate::rank::timers::Timers;
+    use crate::wire::hop::Routes;
+
+    fn create_status(reachable: RankSet) -> Box<Status> {
+        Box::new(Status {
+            timestamp: PeerClock::default().create_timestamp(Time(0)),
+            bulk_counts: ByteCounts::default(),
+            is_answer: true,
+            run_id: Some(1),
+            run_time: None,
+            routes: Routes { preferred: reachable.clone(), reachable },
+            disruption_count: 0,
+            heard: Default::default(),
+            has_rounded_ages: false,
+            run_log: RunLog::default(),
+            first_failure_index: 0,
+            is_summary: false,
+            is_impaired: false,
+            needs_heartbeat: false,
+            links: Vec::new(),
+            join_report: None,
+        })
+    }
+
+    /// Returns whether rank 0 dials relay 0, which reaches all four ranks, just after a repeated stall of its bulk
+    /// connection. Relay 1 reaches `other_ranks`. Ranks 2 and 3 are at the other site.
+    fn redials_after_repeated_stall(other_ranks: RankSet) -> bool {
+        let mut connections = RelayConnections::new(Identity::for_test(0), &RankOptions::for_test(0));
+        connections.begin_run(1);
+        for (relay_index, reachable) in [(0..4).into(), other_ranks].into_iter().enumerate() {
+            let session = &mut connections.sessions[relay_index];
+            session.status = Some(create_status(reachable));
+            for lane in [Lane::Control, Lane::Bulk].into_iter().take(1 + relay_index) {
+                let id = connections.table.add_connection(ConnectionRole { relay_index, lane });
+                session.get_dialer(lane).established = Some(id);
+            }
+        }
+        connections.sessions[0].repeated_stall_time = Some(Time(0));
+        connections.run_timer(Time(0) + DIAL_INTERVAL, &mut Timers::default());
+        connections.table.has_role(|role| role.relay_index == 0 && role.lane == Lane::Bulk)
+    }
+
+    #[test]
+    fn bulk_connection_is_suspended_only_if_other_relays_reach_its_remote_ranks() {
+        assert!(redials_after_repeated_stall((0..2).into()), "relay 1 has lost its wide-area interface");
+        assert!(redials_after_repeated_stall((0..3).into()), "relay 1 does not reach rank 3");
+        assert!(!redials_after_repeated_stall((0..4).into()));
+        assert!(!redials_after_repeated_stall([0, 2, 3].into_iter().collect()), "rank 1 needs no relay");
+    }
 
     #[test]
     fn relay_that_stays_silent_after_a_frame_is_given_up_within_half_a_second() {

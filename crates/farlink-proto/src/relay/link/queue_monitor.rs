@@ -75,3 +75,20 @@ impl QueueMonitor {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Correct: a link without a queue has no drain time, so retransmissions between its cuts postpone no error.
+    #[test]
+    fn known_issue_second_retransmission_between_cuts_counts_as_a_draining_queue() {
+        let id = ConnectionId(1);
+        let mut monitor = QueueMonitor { sockets: [(id, SocketProgress::default())].into(), ..Default::default() };
+        let [first_time, second_time] = [1, 4].map(|seconds| Time(0) + Duration::from_secs(seconds));
+        monitor.record_progress(first_time, id);
+        assert_eq!(monitor.get_drain_time(), None);
+        monitor.record_progress(second_time, id);
+        assert_eq!(monitor.get_drain_time(), Some(second_time));
+    }
+}
