@@ -359,6 +359,7 @@ Bugs:
 - [Under Hydra, the ranks beside a crashed one were only silent](bug-hydra-kills-the-site.md)
 - [Under Hydra, another site lost the code of `MPI_Abort`](bug-hydra-replaces-abort-code.md)
 - [MPICH's `mpiexec` exited with 0 after a signal](bug-hydra-status-after-a-signal.md)
+- [A redirection, or a kill of `exec`, still lost the status after a signal](bug-hydra-status-behind-a-redirection.md)
 - [After a signal, Hydra's kill could lose an exit report](bug-kill-during-the-exit-report.md)
 - [A name server outage hid an exit](bug-lost-exit-report.md)
 - [A rank behind a script outlived its `exec`](bug-rank-outlives-exec.md)
@@ -429,6 +430,7 @@ Bugs:
 - [A site hung if the local leader omitted `MPI_Intercomm_create`](bug-leader-omits-intercommunicator.md)
 - [The deadlock detector ended long calls, and missed hangs](bug-long-call-taken-for-deadlock.md)
 - [Mismatched site-local collectives hid a deadlock](bug-mismatched-collectives-hide-a-deadlock.md)
+- [Collectives of two threads were taken for a deadlock](bug-threaded-collectives-taken-for-a-mismatch.md)
 - [An `MPI_Comm_idup` that a member omits after a verdict blocks site-local constructors](bug-omitted-duplication-blocks-constructors.md)
 - [A checkpoint in a one-shot signal handler was taken for a deadlock](bug-one-shot-handler-taken-for-deadlock.md)
 - [A plain send still waits after a verdict](bug-sends-wait-after-verdict.md)
@@ -437,6 +439,9 @@ Bugs:
 - [A long cross-site transfer was taken for a deadlock](bug-transfer-taken-for-deadlock.md)
 - [An unrelated `MPI_Comm_free` runs the delete callbacks of a deferred parent](bug-unrelated-free-runs-a-delete-callback.md)
 - [A site that only polled after a failure kept its nodes](bug-waiting-site-has-no-limit.md)
+- [A rank that worked between polls was killed `failure_timeout` after another had finalized](bug-polling-rank-taken-for-passive.md)
+- [A rank that wrote a file between its polls counted as waiting](bug-file-writes-taken-for-polling.md)
+- [Some native waits held a failed site without a limit](bug-untracked-waits-hold-a-site.md)
 
 ## Collectives and datatypes
 

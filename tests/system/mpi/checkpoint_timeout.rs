@@ -62,6 +62,33 @@ fn rank_that_starts_transfers_or_computes_between_its_polls_keeps_its_site() {
     }
 }
 
+test_libraries!(rank_that_accesses_a_file_or_a_window_between_its_polls_keeps_its_site, [open_mpi, mpich], |mpi| {
+    for mode in ["polled-writes", "polled-puts"] {
+        let (outcome, checkpoint_count) = run_program(mpi, "abandoned_site.c", mode, true);
+        assert!(checkpoint_count == 2 && !outcome.output.contains("deadlock"), "{mode}: {}", outcome.output);
+    }
+});
+
+#[test]
+fn polling_rank_has_checkpoint_timeout_after_another_rank_has_finalized() {
+    let mut fixture = Fixture::new([Mpi::Mpich; 2], "abandoned_site.c", &[]);
+    (fixture.prologue, fixture.timeout) = (SHORT_DEADLINE_PROLOGUE.replace("3s", "15s").leak(), "2m");
+    let output = fixture.run_program("expect = 'fails'\nfailure_timeout = '5s'", &["late-finalize-poll"]).output;
+    assert!(fixture.directory.path().join("checkpoint-1").exists() && !output.contains("deadlock"), "{output}");
+}
+
+#[test]
+fn site_in_an_active_one_sided_call_ends_although_no_rank_gives_up() {
+    expect_blocked_call(Mpi::OpenMpi, "abandoned_site.c", "native-window-wait", "MPI_Win_wait");
+    expect_blocked_call(Mpi::OpenMpi, "abandoned_site.c", "native-window-test", "a polling loop");
+}
+
+#[test]
+fn site_in_a_native_disconnect_or_detach_ends_although_no_rank_gives_up() {
+    expect_blocked_call(Mpi::OpenMpi, "abandoned_site.c", "native-disconnect", "MPI_Comm_disconnect");
+    expect_blocked_call(Mpi::OpenMpi, "abandoned_site.c", "native-detach", "MPI_Buffer_detach");
+}
+
 /// The site should end after `checkpoint_timeout`.
 #[test]
 fn known_issue_site_keeps_waiting_in_a_file_call_if_no_rank_gives_up() {

@@ -36,6 +36,11 @@ fn long_native_barrier_on_a_duplicate_is_no_deadlock() {
 }
 
 #[test]
+fn collectives_of_two_threads_in_different_orders_are_no_deadlock() {
+    create_fixture().expect_success(SCENARIO_HEAD, &["threads"]);
+}
+
+#[test]
 fn mismatched_site_local_collectives_are_a_deadlock() {
     let mut fixture = create_fixture();
     // The signal ends the ranks, which are blocked in the library.
@@ -86,6 +91,16 @@ fn known_issue_stalled_native_transfer_is_taken_for_a_deadlock() {
 #[test]
 fn known_issue_deadlock_with_a_polling_rank_is_not_reported() {
     expect_failure("poll", "the wait has outlasted deadlock_timeout", false);
+}
+
+#[test]
+fn known_issue_deadlock_after_an_extra_collective_is_not_reported() {
+    expect_failure("extra-collective", "the wait has outlasted deadlock_timeout", false);
+}
+
+#[test]
+fn known_issue_deadlock_on_two_non_blocking_duplicates_is_not_reported() {
+    expect_failure("other-non-blocking-duplicate", "the wait has outlasted deadlock_timeout", false);
 }
 
 #[test]

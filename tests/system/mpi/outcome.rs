@@ -113,6 +113,41 @@ test_libraries!(failed_launch_has_a_nonzero_status_after_a_signal_for_hydra, [mp
     }
 });
 
+/// Runs `signaled_launcher.c` behind `script`. Each site has one rank, so no other status can replace a lost one.
+fn run_signaled_wrapper(script: &str, mode: &str) -> Outcome {
+    let mut fixture = create_fixture([Mpi::Mpich; 2], "signaled_launcher.c");
+    std::fs::write(fixture.directory.path().join("wrapper.sh"), format!("trap : TERM\n{script}")).unwrap();
+    (fixture.wrapper, fixture.rank_counts) = ("bash wrapper.sh", [1, 1]);
+    fixture.run_program(LONG_TIMEOUT, &[mode])
+}
+
+#[test]
+fn failed_launch_with_redirected_output_has_a_nonzero_status_after_a_signal_for_hydra() {
+    let scripts = [r#"exec "$@" > $$.log 2>&1"#, r#"set -o pipefail; "$@" 2>&1 | (trap '' TERM; tee $$.log)"#];
+    for script in scripts.repeat(3) {
+        let outcome = run_signaled_wrapper(script, "exit");
+        assert_eq!(outcome.get_exit_status("ocean"), 3, "{script}: {}", outcome.output);
+    }
+}
+
+#[test]
+fn launch_whose_exec_is_killed_has_a_nonzero_status_after_a_signal_for_hydra() {
+    for _ in 0..3 {
+        let outcome = run_signaled_wrapper(r#"exec "$@""#, "kill");
+        assert_ne!(outcome.get_exit_status("ocean"), 0, "{}", outcome.output);
+    }
+}
+
+/// The launch should exit with 3. The wrapper closes its pipes early, so that the proxy always loses the race.
+#[test]
+fn known_issue_slow_wrapper_loses_its_status_after_a_signal_for_hydra() {
+    let script = r#""$@"; code=$?; sleep 4
+        for number in {1..99}; do [ $number = $PMI_FD ] || eval "exec $number>&-"; done
+        sleep 2; exit $code"#;
+    let outcome = run_signaled_wrapper(script, "exit");
+    assert!(outcome.get_exit_status("ocean") == 0 && outcome.get_exit_status("atmosphere") != 0, "{}", outcome.output);
+}
+
 /// Both launches should fail. This launcher ignores the statuses of its ranks, and their aborts.
 #[test]
 fn known_issue_launcher_with_recovery_exits_with_zero_after_an_abort() {

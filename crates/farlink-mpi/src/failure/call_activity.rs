@@ -150,7 +150,12 @@ pub fn track_poll(_: &Function, body: impl FnOnce() -> i32) -> i32 {
     body()
 }
 
-/// Serves the calls that start an operation, and do not wait for it.
+/// Serves the native calls whose peers and transfer times are unknown. Only `checkpoint_timeout` limits them.
+pub fn track_native_wait<T>(function: &'static Function, body: impl FnOnce() -> T) -> T {
+    track_call(function, Comm(0), NO_PEER, MAY_WORK_BIT, body)
+}
+
+/// Serves the calls that start an operation, and those that count as work however long they take, such as a file's write.
 #[inline(always)]
 pub fn track_start(_: &Function, body: impl FnOnce() -> i32) -> i32 {
     wait_timer::record_progress();
@@ -200,10 +205,16 @@ pub unsafe fn track_communicator_free(_: &Function, comm_pointer: usize, body: i
     code
 }
 
+static DISCONNECT: Function = Function { name: "MPI_Comm_disconnect", index: 0, describe_wait };
+
 /// Runs the part of `MPI_Comm_disconnect` that waits for operations and members, before any delete callback.
 pub fn track_disconnect<T>(comm: Comm, wait: impl FnOnce() -> T) -> T {
-    static DISCONNECT: Function = Function { name: "MPI_Comm_disconnect", index: 0, describe_wait };
     track_call(&DISCONNECT, comm, NO_PEER, HAS_COMMUNICATOR_BIT, wait)
+}
+
+/// Runs the native `MPI_Comm_disconnect`.
+pub fn track_native_disconnect<T>(body: impl FnOnce() -> T) -> T {
+    track_native_wait(&DISCONNECT, body)
 }
 
 pub unsafe fn track_window_creation(

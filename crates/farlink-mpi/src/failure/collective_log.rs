@@ -1,7 +1,7 @@
 //! Counts the blocking collectives that this rank has entered on site-local communicators and windows.
 //!
-//! All members of a group enter such collectives in the same order. So the group and the count identify one at every
-//! rank, without any exchange when a communicator is created.
+//! All members of a group enter such collectives in the same order, if each uses one thread for them. So the group and
+//! the count identify one at every rank, without any exchange when a communicator is created.
 
 use std::hash::BuildHasher;
 
@@ -43,6 +43,8 @@ struct LastCall {
     sequence_number: u64,
     function_name: &'static str,
     handle: Comm,
+    /// The thread that has entered all of the group's collectives, if there is one.
+    thread_id: Option<usize>,
 }
 
 /// Tells communicators with the same members apart. It is equal at all members.
@@ -113,22 +115,30 @@ pub fn remove_lineage(comm: Comm) {
     LINEAGES.remove(comm);
 }
 
+/// Returns a number that no other live thread has, without a system call.
+fn get_thread_id() -> usize {
+    thread_local!(static MARKER: u8 = const { 0 });
+    MARKER.with(|marker| std::ptr::from_ref(marker).addr())
+}
+
 pub fn enter_collective(group: Option<GroupId>, function_name: &'static str, handle: Comm) {
     if let Some(group) = group {
-        let (mut calls, first_call) = (LAST_CALLS.lock(), LastCall { sequence_number: 0, function_name, handle });
+        let first_call = LastCall { sequence_number: 0, function_name, handle, thread_id: Some(get_thread_id()) };
+        let mut calls = LAST_CALLS.lock();
         let call = calls.entry(group).or_insert(first_call);
-        *call = LastCall { sequence_number: call.sequence_number + 1, ..first_call };
+        let thread_id = call.thread_id.filter(|_| call.thread_id == first_call.thread_id);
+        *call = LastCall { sequence_number: call.sequence_number + 1, thread_id, ..first_call };
     }
 }
 
 /// Returns the last collective that this rank has entered among the members of a communicator or a window.
 pub fn find_last_collective(handle: Comm) -> Option<(CollectiveId, NativeCollective)> {
     let group = find_known_group_id(handle)?;
-    let LastCall { sequence_number, function_name, handle } = *LAST_CALLS.lock().get(&group)?;
+    let LastCall { sequence_number, function_name, handle, thread_id } = *LAST_CALLS.lock().get(&group)?;
     // A large-count variant matches the plain function.
     let call = (function_name.trim_end_matches("_c"), LINEAGES.find_value(handle).unwrap_or_default().id);
     let (group_id, member_count, call_id) =
-        (group.member_hash, group.member_count, FxBuildHasher.hash_one(call) as u32);
+        (group.member_hash, group.member_count, thread_id.map(|_| FxBuildHasher.hash_one(call) as u32));
     Some((
         CollectiveId { group, sequence_number },
         NativeCollective { group_id, member_count, sequence_number, call_id },

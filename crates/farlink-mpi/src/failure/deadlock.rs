@@ -39,6 +39,8 @@ struct Token {
     blocked_rank: Option<(u32, String)>,
     /// Whether a rank has waited for less than `checkpoint_timeout`.
     has_recent_activity: bool,
+    /// Whether a rank has passed the token only because it has waited for `checkpoint_timeout`, and may still work.
+    has_active_rank: bool,
     /// The collective of this round. The first round has none.
     collective: Option<CollectiveId>,
     entered_count: u32,
@@ -74,7 +76,8 @@ impl Token {
 
     fn end_round(self) -> RoundResult {
         let can_complete = self.collective.is_some_and(|id| self.entered_count >= id.group.member_count);
-        let may_continue = self.has_recent_activity && (can_complete || self.omission.is_none());
+        let may_continue =
+            self.has_recent_activity && (can_complete || self.has_active_rank || self.omission.is_none());
         let Some(blocked_rank) = self.blocked_rank.filter(|_| !may_continue) else { return RoundResult::Restart };
         match self.next_collective.filter(|_| self.has_recent_activity) {
             None => RoundResult::Deadlock { omission: self.omission, blocked_rank },
@@ -107,6 +110,8 @@ pub struct DeadlockSearch<'a> {
     /// The last sample at which a cross-site message was in transit.
     transit_time: Instant,
     needs_restart: bool,
+    /// Whether this rank has not been passive at a sample since it last passed the token or began a search.
+    has_been_active: bool,
     wait_timer: WaitTimer,
 }
 
@@ -114,7 +119,15 @@ impl<'a> DeadlockSearch<'a> {
     pub fn new(session: &'a Session) -> Self {
         let held_token = (session.rank == session.site_ranks.start).then(|| Token::new(session.rank));
         let (now, wait_timer) = (Instant::now(), WaitTimer::new(get_long_timeout(session)));
-        Self { session, held_token, work_time: now, transit_time: now, needs_restart: true, wait_timer }
+        Self {
+            session,
+            held_token,
+            work_time: now,
+            transit_time: now,
+            needs_restart: true,
+            has_been_active: false,
+            wait_timer,
+        }
     }
 
     pub fn wait_for_token(&mut self, deadline: Instant) {
@@ -143,14 +156,18 @@ impl<'a> DeadlockSearch<'a> {
         // A remote rank whose exit has no report stays open for `failure_timeout`, which may be the longer one.
         let has_expired = self.wait_timer.sample_expiry(!activity.waits.is_empty());
         let idle_time = passive_time.saturating_sub(get_max_transfer_time()).min(self.transit_time.elapsed());
-        if !has_expired && idle_time < short_timeout {
+        let is_active = idle_time < short_timeout;
+        self.has_been_active |= is_active;
+        if !has_expired && is_active {
             self.needs_restart = true;
             return None;
         }
-        let mut token = self.held_token.take_if(|_| has_expired || !has_open_remote_rank(self.session))?;
+        let may_receive = self.held_token.is_some() && has_open_remote_rank(self.session);
+        let mut token = self.held_token.take_if(|_| has_expired || !may_receive)?;
         if std::mem::take(&mut self.needs_restart) {
-            token = Token::new(rank);
+            (token, self.has_been_active) = (Token::new(rank), is_active);
         } else if token.origin == rank {
+            token.has_active_rank |= self.has_been_active;
             token = match token.end_round() {
                 RoundResult::Deadlock { omission, blocked_rank: (blocked_rank, function) } => {
                     let (evidence, timeout) = omission.map_or((String::new(), long_timeout), |(omission, rank)| {
@@ -170,6 +187,7 @@ impl<'a> DeadlockSearch<'a> {
         }
         let omission = omission.or(is_waiting_for_leader().then_some(Omission::LeaderWait));
         token.add_rank(rank, &activity.waits, omission, !has_expired);
+        token.has_active_rank |= std::mem::take(&mut self.has_been_active) || may_receive;
         endpoint.pass_site_token(postcard::to_stdvec(&token).expect("a token is serializable"));
         None
     }

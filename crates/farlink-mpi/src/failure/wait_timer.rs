@@ -21,7 +21,7 @@ fn set_flag(flag: &AtomicBool) {
     }
 }
 
-/// Records that a blocking call begins or returns, or that a request starts.
+/// Records that a blocking call begins or returns, that a request starts, or that a file or a window is accessed.
 #[inline(always)]
 pub fn record_progress() {
     set_flag(&HAS_PROGRESSED);

@@ -55,7 +55,9 @@ struct GroupCalls {
 impl GroupCalls {
     fn add_call(&mut self, call: &NativeCollective, ranks: &RankSet) {
         self.ranks.insert_all(ranks);
-        self.has_mismatch |= *self.call_ids.entry(call.sequence_number).or_insert(call.call_id) != call.call_id;
+        if let Some(call_id) = call.call_id {
+            self.has_mismatch |= *self.call_ids.entry(call.sequence_number).or_insert(call_id) != call_id;
+        }
     }
 
     fn may_work(&self, member_count: u32) -> bool {

@@ -118,8 +118,9 @@ pub struct NativeCollective {
     pub member_count: u32,
     /// 1 for the group's first collective.
     pub sequence_number: u64,
-    /// A hash of the function and the communicator. It is equal at all members whose calls match.
-    pub call_id: u32,
+    /// A hash of the function and the communicator. It is equal at all members whose calls match. It is `None` once
+    /// several threads of the rank have entered collectives of the group, whose order may then differ between members.
+    pub call_id: Option<u32>,
 }
 
 /// What a front end knows about its rank at one moment.

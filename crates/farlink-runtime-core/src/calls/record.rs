@@ -14,7 +14,7 @@ use super::thread_states::{get_thread_id, is_thread_alive};
 use super::{CallArguments, Function, FunctionTotal};
 
 /// The limit of [`Function::index`].
-pub const MAX_FUNCTION_COUNT: usize = 384;
+pub const MAX_FUNCTION_COUNT: usize = 448;
 
 /// An atomic `Option<&'static Function>`.
 #[derive(Default)]

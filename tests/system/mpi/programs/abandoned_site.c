@@ -31,6 +31,9 @@ int main(int argument_count, char **arguments) {
     MPI_Comm_set_errhandler(MPI_COMM_WORLD, MPI_ERRORS_RETURN);
     MPI_Comm_split(MPI_COMM_WORLD, rank / 2, 0, &site);
     MPI_Comm_dup(site, &duplicate);
+    MPI_Win window;
+    if (strstr(arguments[1], "window") || IS_MODE("polled-writes") || IS_MODE("polled-puts"))
+        MPI_Win_allocate(64, 1, MPI_INFO_NULL, site, &(void *){0}, &window);
     if (rank != 3) MPI_Send(NULL, 0, MPI_INT, 3, 1, MPI_COMM_WORLD);
     for (int source = 0; rank == 3 && source < 3; source++) MPI_Recv(NULL, 0, MPI_INT, source, 1, MPI_COMM_WORLD, MPI_STATUS_IGNORE);
     while (rank == 2 && access("ocean.exited", F_OK) != 0) usleep(100000);
@@ -72,6 +75,36 @@ int main(int argument_count, char **arguments) {
         if (rank == 0) write_checkpoint(), MPI_Send(NULL, 0, MPI_INT, 1, 0, site);
         while (rank == 1 && !flag) usleep(1000), MPI_Iprobe(0, 0, site, &flag, MPI_STATUS_IGNORE);
         return MPI_Finalize(), 0;
+    }
+    if (IS_MODE("late-finalize-poll")) {
+        /* Rank 1 has polled for a checkpoint_timeout of 15 s when rank 0 finalizes, and then needs more than failure_timeout. */
+        for (int step = 0, flag; step < (rank == 0 ? 160 : 250); step++, usleep(100000))
+            if (rank == 1) MPI_Iprobe(0, 0, site, &flag, MPI_STATUS_IGNORE);
+        return write_checkpoint(), MPI_Finalize(), 0;
+    }
+    if (IS_MODE("polled-writes") || IS_MODE("polled-puts")) {
+        MPI_File file;
+        CHECK(MPI_File_open(site, "shared-checkpoint", MPI_MODE_CREATE | MPI_MODE_WRONLY, MPI_INFO_NULL, &file) == MPI_SUCCESS);
+        for (int step = 0, flag; step < 80; step++, usleep(100000)) {
+            if (IS_MODE("polled-writes")) CHECK(MPI_File_write_at(file, 2 * step + rank, "x", 1, MPI_CHAR, MPI_STATUS_IGNORE) == MPI_SUCCESS);
+            else MPI_Win_lock(MPI_LOCK_SHARED, 1 - rank, 0, window), MPI_Put(&step, 1, MPI_INT, 1 - rank, 0, 1, MPI_INT, window), MPI_Win_unlock(1 - rank, window);
+            MPI_Iprobe(1 - rank, 0, site, &flag, MPI_STATUS_IGNORE);
+        }
+        return MPI_File_close(&file), MPI_Win_free(&window), write_checkpoint(), MPI_Barrier(site), MPI_Finalize(), 0;
+    }
+    if (strncmp(arguments[1], "native-", 7) == 0) {
+        /* Rank 1 omits the call that matches that of rank 0. */
+        MPI_Group group;
+        if (rank == 1) receive_from_first_rank(NULL), CHECK(0);
+        if (strstr(arguments[1], "window")) MPI_Comm_group(site, &group), MPI_Group_incl(group, 1, (int[]){1}, &group), MPI_Win_post(group, 0, window);
+        if (IS_MODE("native-window-wait")) MPI_Win_wait(window);
+        for (int flag = 0; IS_MODE("native-window-test") && !flag; usleep(1000)) MPI_Win_test(window, &flag);
+        if (IS_MODE("native-disconnect")) MPI_Comm_disconnect(&duplicate);
+        if (IS_MODE("native-detach")) {
+            MPI_Buffer_attach(malloc(1 << 23), 1 << 23), MPI_Bsend(calloc(1, 1 << 22), 1 << 22, MPI_CHAR, 1, 0, duplicate);
+            MPI_Buffer_detach(&(void *){0}, &(int){0});
+        }
+        CHECK(0);
     }
     if (rank == 0) return MPI_Finalize(), 0;
     for (int flag; IS_MODE("poll"); usleep(1000)) MPI_Iprobe(0, 0, site, &flag, MPI_STATUS_IGNORE);

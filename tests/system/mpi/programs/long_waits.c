@@ -42,6 +42,20 @@ static void *send_after_alarm(void *argument) {
     return NULL;
 }
 
+static MPI_Comm duplicates[2];
+
+/* The other thread's broadcast precedes the duplication at rank 0, and begins during it at rank 1. */
+static int post_and_copy_slowly(MPI_Comm comm, int key, void *state, void *input, void *output, int *is_copied) {
+    if (rank == 1) sem_post(&semaphore);
+    sleep(WAIT_SECONDS);
+    return *is_copied = 0;
+}
+
+static void *broadcast_value(void *argument) {
+    while (rank == 1 && sem_wait(&semaphore)) {}
+    return MPI_Bcast(&(int){0}, 1, MPI_INT, 0, duplicates[1]), NULL;
+}
+
 int main(int argument_count, char **arguments) {
     MPI_Comm site;
     MPI_Datatype block;
@@ -49,7 +63,7 @@ int main(int argument_count, char **arguments) {
     char *values = calloc(BLOCK_COUNT, BLOCK_LENGTH);
     /* Open MPI then writes its messages on sockets. */
     setenv("OMPI_MCA_pml", "ob1", 1), setenv("OMPI_MCA_btl", "self,tcp", 1), setenv("OMPI_MCA_btl_tcp_if_include", "lo", 1);
-    start_test(IS_MODE("alarm") ? MPI_THREAD_MULTIPLE : MPI_THREAD_SINGLE);
+    start_test(IS_MODE("alarm") || IS_MODE("threads") ? MPI_THREAD_MULTIPLE : MPI_THREAD_SINGLE);
     MPI_Comm_split(MPI_COMM_WORLD, rank / 2, 0, &site);
     MPI_Type_contiguous(BLOCK_LENGTH, MPI_CHAR, &block), MPI_Type_commit(&block);
     MPI_Barrier(MPI_COMM_WORLD);
@@ -73,12 +87,29 @@ int main(int argument_count, char **arguments) {
         else MPI_Ssend(values, 1, block, 0, 0, MPI_COMM_WORLD);
         MPI_Recv(NULL, 0, MPI_INT, 1 - rank, 0, site, MPI_STATUS_IGNORE);
     } else if (rank < 2 && (IS_MODE("other-function") || IS_MODE("other-communicator"))) {
-        MPI_Comm duplicates[2];
         MPI_Comm_dup(site, &duplicates[0]), MPI_Comm_dup(site, &duplicates[1]);
         if (IS_MODE("other-communicator")) MPI_Barrier(duplicates[rank]);
         else if (rank == 0) MPI_Barrier(site);
         else MPI_Bcast(values, 1, MPI_INT, 0, site);
         CHECK(0);
+    } else if (rank < 2 && IS_MODE("threads")) {
+        int key;
+        pthread_t thread;
+        MPI_Comm copy;
+        MPI_Comm_dup(site, &duplicates[0]), MPI_Comm_dup(site, &duplicates[1]);
+        MPI_Comm_create_keyval(post_and_copy_slowly, MPI_COMM_NULL_DELETE_FN, &key, NULL), MPI_Comm_set_attr(duplicates[0], key, NULL);
+        sem_init(&semaphore, 0, 0), pthread_create(&thread, NULL, broadcast_value, NULL);
+        if (rank == 0) pthread_join(thread, NULL);
+        MPI_Comm_dup(duplicates[0], &copy);
+        if (rank == 1) pthread_join(thread, NULL);
+    } else if (rank < 2 && IS_MODE("extra-collective")) {
+        alarm(WAIT_SECONDS), MPI_Comm_dup(site, &duplicates[0]);
+        if (rank == 0) MPI_Bcast(values, 1, MPI_INT, 0, site), MPI_Barrier(site);
+        else MPI_Barrier(duplicates[0]);
+        CHECK(0);
+    } else if (rank < 2 && IS_MODE("other-non-blocking-duplicate")) {
+        for (int index = 0; index < 2; index++) MPI_Comm_idup(site, &duplicates[index], requests), MPI_Wait(requests, MPI_STATUS_IGNORE);
+        alarm(WAIT_SECONDS), MPI_Barrier(duplicates[rank]), CHECK(0);
     } else if (rank < 2 && IS_MODE("barrier")) {
         /* The calls match, but a message is slow. */
         MPI_Comm duplicate;

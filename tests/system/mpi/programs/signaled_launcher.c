@@ -1,5 +1,6 @@
-/* Rank 0 sends SIGTERM to its own mpiexec, which forwards it to ranks 0 and 1. With the argument "default", it ends them. With
- * "exit", they handle it and exit with 3. With "finalize", they finalize first, and only rank 1 exits with 3, after rank 0. */
+/* Rank 0 sends SIGTERM to its own mpiexec, which forwards it to the first site. With the argument "default", it ends them. With
+ * "exit", they handle it and exit with 3. With "finalize", they finalize first, and only rank 1 exits with 3, after rank 0.
+ * With "kill", they handle it, and later kill their own `farlink exec`. */
 #include <signal.h>
 
 #include "check.h"
@@ -20,13 +21,15 @@ static pid_t get_parent(pid_t pid) {
 }
 
 int main(int argument_count, char **arguments) {
-    start_test(MPI_THREAD_SINGLE);
+    MPI_Init(NULL, NULL), MPI_Comm_rank(MPI_COMM_WORLD, &rank), MPI_Comm_size(MPI_COMM_WORLD, &size);
+    int is_signaled = rank < size / 2;
     if (!IS_MODE("default")) signal(SIGTERM, record_signal);
     MPI_Barrier(MPI_COMM_WORLD);
-    /* The ancestors are `farlink exec`, the proxy and mpiexec. */
-    if (rank == 0) kill(get_parent(get_parent(getppid())), SIGTERM);
-    while (rank < 2 && !has_signal) usleep(1000);
-    if (rank < 2 && IS_MODE("exit")) return 3;
+    /* The session's leader is the child of the proxy, whose parent is mpiexec. */
+    if (rank == 0) kill(get_parent(get_parent(getsid(0))), SIGTERM);
+    while (is_signaled && !has_signal) usleep(1000);
+    if (is_signaled && IS_MODE("exit")) return 3;
+    if (is_signaled && IS_MODE("kill")) sleep(2), kill(getppid(), SIGKILL), pause();
     MPI_Finalize();
     if (rank == 1) usleep(300000);
     return rank == 1 ? 3 : 0;

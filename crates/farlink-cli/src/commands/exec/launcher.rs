@@ -1,14 +1,11 @@
 //! Which ranks this process starts, according to `-n` or the launcher's environment variables.
 
 use std::ops::Range;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use farlink_config::{ConfigError, Site};
-use nix::sys::signal::kill;
-use nix::unistd::{Pid, close, getsid, write};
 
-use super::script_watch::is_running;
-use super::submission::{find_hydra_proxy, find_submission};
+use super::submission::find_submission;
 
 /// Each launcher's variables for the rank and, if it has one, the rank count. MPI launchers precede Slurm, whose
 /// variables they inherit inside an allocation. A batch script has `SLURM_PROCID`, but only `srun` sets the step's count.
@@ -29,34 +26,6 @@ const HYDRA_ANSWER_TIMEOUT: Duration = Duration::from_secs(1);
 pub fn delay_proxy_exit() {
     if std::env::var_os("I_MPI_HYDRA_UUID").is_some() {
         std::thread::sleep(HYDRA_ANSWER_TIMEOUT);
-    }
-}
-
-/// The longest time for which `wake_proxy` delays the end of a launch.
-const REAP_TIMEOUT: Duration = Duration::from_secs(2);
-const REAP_POLL_INTERVAL: Duration = Duration::from_millis(20);
-
-/// Returns the child of MPICH's proxy that is this process or has started it. It leads the session.
-pub fn find_proxy_child() -> Option<Pid> {
-    find_hydra_proxy().and_then(|_| getsid(None).ok())
-}
-
-/// Makes MPICH's proxy reap `child` while this process still keeps standard error open.
-///
-/// Once it has forwarded a signal, the proxy of MPICH 4.0 replaces by 0 the status of each process that it reaps after the
-/// end of all output. Before that, it reaps one process for each event on a descriptor. See
-/// `journal/bug-hydra-status-after-a-signal.md`.
-pub fn wake_proxy(child: Pid) {
-    let deadline = Instant::now() + REAP_TIMEOUT;
-    let mut descriptors = Vec::from_iter(
-        [libc::STDOUT_FILENO].into_iter().chain(farlink_config::parse_variable("PMI_FD").ok().flatten()),
-    );
-    while kill(child, None).is_ok() && Instant::now() < deadline {
-        if !is_running(child) {
-            // One event may stand for several exits, so empty lines follow the events that print nothing.
-            let _ = descriptors.pop().map_or_else(|| write(std::io::stderr(), b"\n").map(drop), close);
-        }
-        std::thread::sleep(REAP_POLL_INTERVAL);
     }
 }
 

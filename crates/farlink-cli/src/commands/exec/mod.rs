@@ -1,6 +1,7 @@
 //! `farlink exec`: starts ranks with the MPI library preloaded, and reports their exits to the relays.
 
 mod exit_report;
+mod hydra_proxy;
 mod initialization;
 mod launch_report;
 mod launcher;
@@ -38,6 +39,7 @@ use farlink_runtime::{RunRecord, RunStage};
 use tempfile::TempPath;
 
 use self::exit_report::{ExitReporter, PendingStart};
+use self::hydra_proxy::HydraProxy;
 use self::launch_report::LaunchIdentity;
 use self::outcome::LaunchOutcome;
 use self::script_watch::ScriptWatch;
@@ -202,10 +204,12 @@ fn supervise_ranks(arguments: Arguments) -> anyhow::Result<(u8, Option<i32>)> {
         reporter.report_killed_ranks(&Vec::from_iter(killed_ranks), supervisor_id);
         launcher::delay_proxy_exit();
     };
-    let proxy_child = launcher::find_proxy_child().filter(|_| launch.has_launcher);
-    let handle_end = |end| match end {
-        SupervisorEnd::Kill => handle_kill(),
-        SupervisorEnd::Exit => proxy_child.into_iter().for_each(launcher::wake_proxy),
+    let proxy = HydraProxy::find_proxy().filter(|_| launch.has_launcher);
+    let handle_end = |end: SupervisorEnd| {
+        if end.is_kill {
+            handle_kill();
+        }
+        proxy.iter().filter(|_| end.has_signal).for_each(HydraProxy::wake_proxy);
     };
     supervisor
         .signals
@@ -303,7 +307,7 @@ fn supervise_ranks(arguments: Arguments) -> anyhow::Result<(u8, Option<i32>)> {
     })?;
     // A detached signal observer reports no kill, so this follows the threads that send the reports.
     supervisor.handle_pending_signals()?;
-    if exit_code != 0 && proxy_child.is_some() && supervisor.has_any_signal {
+    if exit_code != 0 && proxy.is_some() && supervisor.has_any_signal {
         supervisor.signals.detach_observer();
     }
     Ok((exit_code, fatal_signal))

@@ -100,9 +100,11 @@ pub struct Delivery {
 }
 
 /// How the supervisor has ended before a signal observer.
-pub enum SupervisorEnd {
-    Kill,
-    Exit,
+pub struct SupervisorEnd {
+    /// Whether it has ended without `detach_observer`.
+    pub is_kill: bool,
+    /// Whether it has had a signal for the ranks before that.
+    pub has_signal: bool,
 }
 
 /// The signals whose recipients are not known yet.
@@ -190,7 +192,7 @@ impl SignalObserver {
                 rename_process(name_length);
                 // Until now, a sender could select this process by the supervisor's name.
                 while take_signal(&create_signal_set(None), Some(Duration::ZERO)).is_some() {}
-                let end = answer_queries(child_socket).map_or(SupervisorEnd::Kill, |()| SupervisorEnd::Exit);
+                let end = answer_queries(child_socket);
                 while process::getppid() == Some(supervisor_pid) {
                     take_signal(&create_signal_set(Some(SIGCONT)), None);
                 }
@@ -234,18 +236,20 @@ impl Drop for SignalObserver {
     }
 }
 
-/// Returns `Ok` at `DETACH_QUERY`.
-fn answer_queries(mut socket: UnixStream) -> io::Result<()> {
-    let mut query = [0];
-    loop {
-        socket.read_exact(&mut query)?;
+fn answer_queries(mut socket: UnixStream) -> SupervisorEnd {
+    let (mut query, mut has_signal) = ([0], false);
+    while socket.read_exact(&mut query).is_ok() {
         if query == [DETACH_QUERY] {
-            return Ok(());
+            return SupervisorEnd { is_kill: false, has_signal: true };
         }
+        has_signal |= c_int::from(query[0]) != libc::SIGKILL;
         let set = create_signal_set(Some(query[0].into()));
         let pending_count = std::iter::from_fn(|| take_signal(&set, Some(Duration::ZERO))).count();
-        socket.write_all(&[u8::from(pending_count > 0)])?;
+        if socket.write_all(&[u8::from(pending_count > 0)]).is_err() {
+            break;
+        }
     }
+    SupervisorEnd { is_kill: true, has_signal }
 }
 
 /// A sender that selects the supervisor by its name must miss the signal observer, as it misses the ranks. `name_length` is

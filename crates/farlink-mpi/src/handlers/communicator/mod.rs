@@ -13,7 +13,7 @@ use farlink_proto::waits::MAX_NAME_LENGTH;
 use super::call::Call;
 use crate::abi::error::Result;
 use crate::abi::{Comm, GroupHandle, Slot, get_abi, native};
-use crate::failure::call_activity::track_disconnect;
+use crate::failure::call_activity::{track_disconnect, track_native_disconnect};
 use crate::objects::communicator::{AnyCommunicator, Spanning, find_communicator, free_handle, names, run_free};
 use crate::objects::group::{self, Similarity};
 use crate::objects::retention::defer_free;
@@ -98,7 +98,7 @@ pub fn disconnect_communicator(call: &Call, handle: Slot<Comm>) -> Result<()> {
             collective::wait_for_members(&communicator)
         })?;
     }
-    run_free(handle.read()?, || call.forward_natively().and_then(|()| handle.read()))
+    run_free(handle.read()?, || track_native_disconnect(|| call.forward_natively()).and_then(|()| handle.read()))
 }
 
 pub fn free_communicator(call: &Call, handle: Slot<Comm>) -> Result<()> {

@@ -240,7 +240,7 @@ mod tests {
             group_id: (rank / 128).into(),
             member_count: 128,
             sequence_number: 1,
-            call_id: 0,
+            call_id: None,
         });
         ActivityReport {
             time: 100_000,
