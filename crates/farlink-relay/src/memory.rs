@@ -12,6 +12,8 @@ const PROCESS_BYTES: u64 = 20 << 20;
 const AMPLE_RELAY_MEMORY: u64 = 256 << 20;
 /// With less, the engine could not grant one frame of the greatest length.
 const MIN_ENGINE_MEMORY: u64 = 4 << 20;
+/// The `relay_memory` for each bulk thread, beyond the default number of them. No budget counts a thread's stack and its arena.
+const MEMORY_PER_WORKER: u64 = 16 << 20;
 /// Idle frame buffers may take one part in this many of the engine's memory.
 pub(crate) const IDLE_BUFFER_DIVISOR: u64 = 16;
 
@@ -34,6 +36,11 @@ pub(crate) fn compute_engine_memory(relay_memory: u64) -> u64 {
     }
     let free_bytes = relay_memory.saturating_sub(PROCESS_BYTES);
     (free_bytes * AMPLE_RELAY_MEMORY / (AMPLE_RELAY_MEMORY - PROCESS_BYTES)).max(MIN_ENGINE_MEMORY)
+}
+
+/// Returns the most threads for bulk connections that `relay_memory` covers.
+pub(crate) fn compute_max_worker_count(relay_memory: u64) -> usize {
+    (relay_memory / MEMORY_PER_WORKER) as usize
 }
 
 /// Makes resident memory follow the frames that the relay holds (journal/relay-memory.md).

@@ -89,8 +89,7 @@ impl Relay {
             result.map_err(|error| StartError::StatisticsFile(path.clone(), error))
         });
         let statistics_file = Mutex::new(statistics_file.transpose()?);
-        let core_count = std::thread::available_parallelism().map_or(1, usize::from);
-        let bulk_worker_count = options.bulk_worker_count.unwrap_or(core_count.min(MAX_DEFAULT_BULK_WORKER_COUNT));
+        let bulk_worker_count = select_bulk_worker_count(&job, options.bulk_worker_count);
 
         let driver = start_driver(
             index,
@@ -284,6 +283,17 @@ impl Relay {
         };
         std::thread::Builder::new().name(name.into()).spawn(repeat_task).map(drop)
     }
+}
+
+fn select_bulk_worker_count(job: &Job, requested_count: Option<usize>) -> usize {
+    let core_count = std::thread::available_parallelism().map_or(1, usize::from);
+    let count = requested_count.unwrap_or(core_count.min(MAX_DEFAULT_BULK_WORKER_COUNT));
+    let relay_memory = job.relay_memory.unwrap_or_else(memory::find_default_cap);
+    let max_count = memory::compute_max_worker_count(relay_memory).max(MAX_DEFAULT_BULK_WORKER_COUNT);
+    if count > max_count {
+        tracing::warn!("--threads {count} would exceed relay_memory, so the relay uses {max_count} threads");
+    }
+    count.min(max_count)
 }
 
 fn start_driver(index: usize, options: DriverOptions) -> io::Result<Driver<CorruptibleEngine>> {

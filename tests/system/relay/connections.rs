@@ -16,17 +16,29 @@ fn bind_silent_port() -> (TcpListener, Address) {
     (listener, address)
 }
 
+/// A thread sets its name only after it has started.
+fn count_threads(relay: &RelayProcess, name_prefix: &str) -> usize {
+    let tasks = std::fs::read_dir(format!("/proc/{}/task", relay.get_pid())).unwrap();
+    let names = tasks.filter_map(|task| std::fs::read_to_string(task.ok()?.path().join("comm")).ok());
+    names.filter(|name| name.starts_with(name_prefix)).count()
+}
+
 #[test]
 fn relay_has_a_lan_thread_for_each_bulk_thread_up_to_four() {
     let deployment = Deployment::new([1, 1], [1, 1]);
     for (relay_index, thread_count, expected_count) in [(0, "2", 2), (1, "6", 4)] {
         let relay = deployment.start_relay_with(&deployment.job, relay_index, &["--threads", thread_count]);
-        // A thread sets its name after it starts.
-        wait_until(|| {
-            let tasks = std::fs::read_dir(format!("/proc/{}/task", relay.get_pid())).unwrap();
-            let names = tasks.filter_map(|task| std::fs::read_to_string(task.ok()?.path().join("comm")).ok());
-            names.filter(|name| name.starts_with("farlink-lan-")).count() == expected_count
-        });
+        wait_until(|| count_threads(&relay, "farlink-lan-") == expected_count);
+    }
+}
+
+#[test]
+fn relay_has_no_more_bulk_threads_than_relay_memory_covers() {
+    let mut deployment = Deployment::new([1, 1], [1, 1]);
+    for (relay_index, relay_memory, expected_count) in [(0, 32 << 20, 4), (1, 128 << 20, 8)] {
+        deployment.job.relay_memory = Some(relay_memory);
+        let relay = deployment.start_relay_with(&deployment.job, relay_index, &["--threads", "63"]);
+        wait_until(|| count_threads(&relay, "farlink-bulk-") == expected_count);
     }
 }
 
