@@ -80,6 +80,8 @@ Bugs:
 - [A control message above 128 bytes, or in a burst, waited for a whole exchange](bug-control-message-behind-fields.md)
 - [Control messages of up to 8 KiB leave the queues of bulk data](control-queues.md)
 - [A stream of inline payloads exceeded its pair's control window](bug-inline-backlog.md)
+- [A stream of inline payloads kept overflowing a link that had slowed](bug-inline-stream-on-a-slowed-link.md)
+- [A relay stayed at a low rate when all its ranks answered grants late](bug-low-rate-with-late-ranks.md)
 - [A wildcard receive stopped site-local traffic for a whole outage](bug-wildcard-waits-for-overtaken-messages.md)
 - [A wildcard receive waited through an outage for a remote payload](bug-wildcard-waits-for-payload.md)
 - [A wildcard receive waited for room behind a cut-off site or a stream](bug-wildcard-waits-for-room.md)
@@ -105,6 +107,7 @@ Decisions:
 - [Overlapping outages, and stale reports](overlapping-outages.md)
 - [Failure detection in a rank](rank-failure-detection.md)
 - [Small segments on a path that drops large packets](small-segments.md)
+- [Behind a forwarder, a black hole and a following cut added up](bug-black-hole-before-a-cut.md)
 - [Two endpoint tests under CPU starvation](starved-processes.md)
 
 Bugs:
@@ -180,6 +183,7 @@ Bugs:
 - [Probes and posted receives behind the envelope limit were slow](bug-slow-probes-at-envelope-limit.md)
 - [A probe or a cancellation missed a message that a native one had overtaken](bug-native-message-overtakes.md)
 - [A relay exceeded a small `relay_memory`](bug-small-relay-memory.md)
+- [Many bulk threads exceeded a small `relay_memory`](bug-threads-exceed-relay-memory.md)
 - [A receive into a write-protected buffer killed the rank](bug-tracked-receive-buffer.md)
 - [Unmatched payload took twice its charge](bug-unmatched-payload-memory.md)
 - [150,000 unreceived sends within a site deadlocked](bug-unreceived-local-sends.md)

@@ -11,7 +11,7 @@ replaced, after 1.4 s, and the new trunk could stall again. During the cut the o
 **Fix.** The forwarder requests that test once a heartbeat has had no answer for 250 ms. The timeouts that close connections are unchanged.
 
 **What failed.** The first version used the dialer's silence. A status that the relay pushes ends that silence, which delayed the test by 0.8 s: 1 of 240 simulated runs still failed.
-The trunk now has its own time, which only an answer resets.
+The trunk now has its own time, which only an answer resets. The same 240 runs then passed. The finder's script was not run again.
 
 **Cost.** While a relay answers late, each forwarder opens up to two short connections a second to it, without TLS.
 

@@ -106,3 +106,19 @@ fn ranks_survive_the_loss_of_all_three_gateways_of_their_subset() {
         assert!(report.measurements.counters["rank.resent_bytes"] > 0, "seed {seed}: the faults missed the exchange");
     });
 }
+
+/// Every sender answers a grant after 90 ms, so an exchange takes 2.4 times the floor without any fault.
+#[test]
+fn rate_recovers_after_a_slow_period_although_all_ranks_answer_grants_late() {
+    let text = r#"compression = false
+        site = [{ name = "ocean", ranks = 16, start_delay = "4s" }, { name = "atmosphere", ranks = 16 }]
+        link = { rate = "400 Mbps" }
+        workload = { exchanges = 3, bytes = "60 MB", return_bytes = 0, pairs = 64, shape = "equal", control_messages = 0 }
+        fault = [{ action = "slow", rate = "60 Mbps", exchange = 1, until_exchange = 2 }]"#;
+    let node = Machine { bits_per_second: 100_000_000_000, delay: Duration::from_millis(45) };
+    let machines = Machines { nodes: vec![node; 16], ..Machines::default() };
+    run_seeds(2, |seed| {
+        let floor_ratio = measure_floor_ratio(&Scenario { seed, ..Scenario::parse(text).unwrap() }, &machines);
+        assert!(floor_ratio < 3.0, "seed {seed}: {floor_ratio}");
+    });
+}

@@ -187,7 +187,8 @@ impl RelayEngine {
         if !self.get_slots().has_demand(site) {
             return;
         }
-        let plan = self.links[index].plan_grants(&self.context);
+        let has_open_grants = self.get_slots().has_open_grants(site);
+        let plan = self.links[index].plan_grants(now, &self.context, has_open_grants);
         if self.other_slots.is_empty() {
             self.slot.attachments.grants.issue_grants(now, &mut self.context, site, plan);
         } else {

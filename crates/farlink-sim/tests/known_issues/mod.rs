@@ -379,3 +379,35 @@ fn known_issue_alternating_one_way_cuts_give_a_late_error() {
     );
     expect_violation(&text, Promise::ErrorsNeverHangs, &["failed at", "expected it to complete by 10."]);
 }
+
+/// The stream of 9.3 Mbps never waits for the pacer, so the estimate of the link stays at 200 Mbps.
+///
+/// Correct: hardly any resends, as on a link that is slow from the start. One seed in three resends over 5 MB.
+#[test]
+fn known_issue_light_stream_keeps_overflowing_the_short_queue_of_a_slowed_link() {
+    let count_resent_bytes = |seed, initial_rate| {
+        let text = format!(
+            r#"compression = false
+            site = [{{ name = "a", ranks = 1 }}, {{ name = "b", ranks = 1 }}]
+            link = {{ rate = "{initial_rate}", mtu = 9000 }}
+            operations = {{ messages = 6700, pairs = 1, duration = "40s", max_length = "9 KiB", fields = true, tags = 1, communicators = 2 }}
+            fault = [{{ action = "slow", rate = "15 Mbps", at = "8s" }}]"#
+        );
+        simulate_seed(seed, &text).measurements.counters["rank.resent_bytes"]
+    };
+    let has_symptom =
+        |seed| count_resent_bytes(seed, "200 Mbps") > 5_000_000 && count_resent_bytes(seed, "16 Mbps") < 500_000;
+    assert!((1..40).any(has_symptom), "no seed has resends that only the slowdown causes");
+}
+
+/// Correct: the black hole is found while the job is idle, so it does not delay the exchange.
+#[test]
+fn known_issue_black_hole_on_an_idle_path_delays_the_next_exchange() {
+    let text = r#"site = [{ name = "ocean", ranks = 2 }, { name = "atmosphere", ranks = 2 }]
+        link.rate = "100 Mbps"
+        workload = { exchanges = 2, bytes = "1 MB", pairs = 4, control_messages = 0, idle = "30s" }"#;
+    let fault = r#"fault = [{ action = "lan_mtu", node = 0, max_packet_size = 1500, at = "10s" }]"#;
+    let measure_exchange = |text: &str| simulate_text(2, text).measurements.exchanges[1].duration.unwrap().as_millis();
+    assert!(measure_exchange(text) < 500);
+    assert!(measure_exchange(&format!("{text}\n{fault}")) > 1500);
+}
