@@ -293,5 +293,8 @@ fn every_small_family_keeps_its_promises_with_udp() {
         Scenario { bulk_transport, slow_start_after_idle: true, ..family.create_scenario(seed, None) }
     };
     let indexes = 0..seed_count * families.len() as u64;
-    assert_eq!(run_campaign(indexes, Serialization::CorruptedFrames, create_scenario, |_| {}).unwrap().failures, []);
+    // The scenarios of the fastest links take gigabytes each, and 32 threads took 75 GB together.
+    let pool = rayon::ThreadPoolBuilder::new().num_threads(rayon::current_num_threads().min(12)).build().unwrap();
+    let campaign = pool.install(|| run_campaign(indexes, Serialization::CorruptedFrames, create_scenario, |_| {}));
+    assert_eq!(campaign.unwrap().failures, []);
 }
