@@ -4,7 +4,7 @@
 
 **Cause.** A rate rises only while 60% of it is delivered. Grants cover 40 ms of the rate, so ranks that answer after over 70 ms never deliver that. After any queue had lowered the rate, it stayed low.
 
-**Fix.** While grants are open and the relay has no frame, the target of its grants grows at the pacing rate, up to 160 ms. It never exceeds 40 ms of the relay's share of the highest rate that the site has sustained,
+**Attempt.** While grants are open and the relay has no frame, the target of its grants grows at the pacing rate, up to 160 ms. It never exceeds 40 ms of the relay's share of the highest rate that the site has sustained,
 and does not grow while the path has a queue. So a link at its usual rate keeps 40 ms: longer grants there had [raised the control latency](long-tail.md#what-lost).
 
 Time ÷ floor of three exchanges, simulated with one seed. The link has 400 Mbps, every sender answers after 90 ms, and the fault lasts for the first exchange.
@@ -30,4 +30,10 @@ Time ÷ floor of three exchanges, simulated with one seed. The link has 400 Mbps
 The exchanges of the last row take 0.26 s, and its first ones went from 1.67 to 1.54–1.81. The later build without this fix took 1.33–1.36, so the fix is not the cause.
 Two seeds do not show whether noise or another change is.
 
-**Test.** `rate_recovers_after_a_slow_period_although_all_ranks_answer_grants_late` in `crates/farlink-sim/tests/machines.rs`.
+**Undone.** With this change and those of the [inline budget](bug-inline-stream-on-a-slowed-link.md) and the [forwarder](bug-black-hole-before-a-cut.md), two tests of the simulator failed that pass without them: 3 of 400 seeds of `repeated-carrier-loss` ended with an error (none without),
+and seed 1 of `100gbps-rare-loss` exceeded its floor by 341 ms instead of 154. Which change causes which was not isolated.
+The history has the code in the commit "Regain the rate beside late ranks, and limit inline payloads on a slowed link".
+
+With six seeds, the second exchange at 100 Gbps took 1.08 to 1.30 times the floor, against 1.04 to 1.26 in an earlier build.
+
+**Test.** `known_issue_rate_stays_low_after_a_slow_period_if_all_ranks_answer_grants_late`.

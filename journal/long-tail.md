@@ -95,7 +95,7 @@ Means of four seeds without slow gateways, against the variant without the attem
 - **One pair has three relays, and one connection from each to its node.** Zipf's busiest pair ended at 1.7 times the limit, with 12 MB of TCP windows for a LAN round trip of 86 ms.
 - **A relay whose ranks all answer late does not regain its rate.** A queue at its gateway lowers the rate to what it delivers, which its grants limit to a third. Only a rate that is delivered rises again.
   That is the cause of the 22.6 above. Grants for up to 160 ms, while the relay has no frame and its path no queue, and never beyond 40 ms of its share of the link, took that seed to 1.49.
-  With three relays it changed nothing (1.14), and it has not run with the fault tests, so it is left out. A gateway that was slow for one exchange did not reproduce it in a small scenario, so it had no test. It was [fixed later](bug-low-rate-with-late-ranks.md).
+  With three relays it changed nothing (1.14), and it has not run with the fault tests, so it is left out. A gateway that was slow for one exchange did not reproduce it in a small scenario, so it had no test. It had [a later attempt](bug-low-rate-with-late-ranks.md).
 - **Gateways with very different round trips.** In a first form of the model, a slow gateway's delay also applied to the wide area. With 160 ms more at two of four, a source relay stayed in the slow state for seconds,
   and the checker reported a violation in up to two of six seeds, whose text I did not record. That form did not tell the transport or the checker of the delay. With the `delay` fault instead,
   twelve seeds kept every promise, and took 1.3 to 2.9 floors.

@@ -214,3 +214,21 @@ The last run at the target's size did not record when each rank got its error, a
 2. Does that size still get through the join, a slow machine, a cut within a site, a gateway's power loss and finalize?
 
 Neither question needs the target's bandwidth, so the run has 4 + 4 gateways and exchanges of 2 GB.
+
+### Answers
+
+The build had the changes of the commit "Regain the rate beside late ranks, and limit inline payloads on a slowed link" and of its two predecessors, of which [two were later undone](bug-black-hole-before-a-cut.md).
+The 72 compute machines had 8 cores and 240 ranks each, as 480 + 480 nodes, and the gateways 4 cores. None was left out. Only `failure_timeout = "30s"` was set, and the processes ran as root.
+MPICH and the program are those of the last runs; in the second run, an error handler recorded its time. Each row is one run.
+
+| Event | Outcome |
+| --- | --- |
+| The join | 17.1 s and 13.5 s |
+| Exchanges without a fault | 2.7 to 3.9 s |
+| A process takes 70% of one machine for 20 s | 3.1 to 3.9 s |
+| 20 of the large site's 64 machines are cut off for 5 s | 7.5 s, and the next one 3.0 s |
+| A gateway is cut off and loses power | 3.4 to 3.9 s |
+| Finalize, without that gateway | 3.1 s. All 17,280 ranks exited with 0, so each had verified all 19 exchanges |
+| A machine is cut off and destroyed | **All 17,040 other ranks got their error 31.9 to 32.0 s after the cut began**, which took up to 0.6 s to apply. Both sites named one of its ranks. Every rank exited with 1, and none crashed |
+
+The times of the first run lack the records of the machine that the second destroyed.

@@ -60,8 +60,6 @@ struct Trunk {
     shared_frame: Option<Frame>,
     /// Whether a rank has closed its channel since the last hello.
     has_lost_channel: bool,
-    /// Since when a heartbeat has had no answer. Unlike the dialer's silence, it outlasts a pushed status.
-    unanswered_since: Option<Time>,
 }
 
 /// The engine of a node's forwarder. It accepts the connections of ranks, and dials the relays that they name.
@@ -94,7 +92,6 @@ impl ForwarderEngine {
                 next_acknowledgment_time,
                 shared_frame,
                 has_lost_channel: false,
-                unanswered_since: None,
             }
         };
         let trunks = job.sites[site]
@@ -179,16 +176,6 @@ impl ForwarderEngine {
         self.schedule_timeout(dial_time);
     }
 
-    /// Requests a test of the path once an answer is late. The heartbeats of all channels wait behind a large packet that the
-    /// LAN drops, and that silence would add to a following cut of the link. So the test does not wait for `silence_timeout`.
-    fn check_path(&mut self, now: Time, index: usize) {
-        let trunk = &self.trunks[index];
-        match trunk.unanswered_since.filter(|_| !trunk.channels.is_empty()).map(|time| time + SILENCE_TIMEOUT) {
-            Some(time) if time <= now => self.table.push_action(Action::SuspectPath { relay: trunk.relay }),
-            time => self.schedule_timeout(time),
-        }
-    }
-
     fn forward_to_relay(&mut self, now: Time, index: usize, channel: ConnectionId, mut frame: Frame) {
         let trunk = &mut self.trunks[index];
         let Some(connection) = trunk.dialer.established else { return };
@@ -206,7 +193,6 @@ impl ForwarderEngine {
             if !is_heartbeat(&frame) {
                 return self.add_to_batch(now, index, frame, time);
             }
-            trunk.unanswered_since.get_or_insert(now);
             if !trunk.waiting_channels.insert(channel) {
                 return state.held_heartbeat = Some(frame);
             }
@@ -252,9 +238,6 @@ impl ForwarderEngine {
                 let connection = ConnectionId(std::mem::take(&mut frame.hop_sequence));
                 let Some(channel) = trunk.channels.get_mut(&connection) else { return };
                 let is_answer = !frame.is_routed && trunk.waiting_channels.remove(&connection);
-                if trunk.unanswered_since.is_some() && !frame.is_routed && !is_pushed_status(&frame) {
-                    trunk.unanswered_since = (!trunk.waiting_channels.is_empty()).then_some(now);
-                }
                 let heartbeat = channel.held_heartbeat.take_if(|_| is_answer);
                 // A later status replaces a dropped one.
                 let limit = if trunk.lane == Lane::Control { RANK_QUEUE_LIMIT } else { u64::MAX };
@@ -294,7 +277,6 @@ impl ForwarderEngine {
                 trunk.dialer.handle_failure(now, &mut self.table, connection, ConnectError::Timeout);
             }
             (trunk.batch, trunk.flush_time, trunk.shared_frame) = (Vec::new(), None, None);
-            trunk.unanswered_since = None;
             let open = trunk.channels.extract_if(.., |_, channel| channel.hello.is_none());
             open.for_each(|(connection, _)| self.table.close_connection(connection));
             trunk.waiting_channels = trunk.channels.keys().copied().collect();
@@ -419,7 +401,6 @@ impl Engine for ForwarderEngine {
                 Some(time) if time > now => self.schedule_timeout(time),
                 _ => self.flush_batch(now, index),
             }
-            self.check_path(now, index);
             self.open_channels(now, index);
         }
     }

@@ -187,8 +187,7 @@ impl RelayEngine {
         if !self.get_slots().has_demand(site) {
             return;
         }
-        let has_open_grants = self.get_slots().has_open_grants(site);
-        let plan = self.links[index].plan_grants(now, &self.context, has_open_grants);
+        let plan = self.links[index].plan_grants(&self.context);
         if self.other_slots.is_empty() {
             self.slot.attachments.grants.issue_grants(now, &mut self.context, site, plan);
         } else {

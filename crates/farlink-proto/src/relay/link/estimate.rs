@@ -15,7 +15,6 @@ pub(super) const MIN_CHUNK_LENGTH: u64 = 8 << 10;
 const LONG_CHUNK_DURATION: Duration = Duration::from_micros(1500);
 /// Grants and queued frames cover this much transmission time, which absorbs the ranks' scheduling delays.
 const GRANT_HORIZON: Duration = Duration::from_millis(40);
-const MAX_GRANT_HORIZON: Duration = Duration::from_millis(160);
 /// Unconfirmed bytes may reach this multiple of what the rate needs in a round. The excess covers loss recovery.
 const WINDOW_GAIN: f64 = 3.0;
 pub(super) const MIN_WINDOW: u64 = 32 << 10;
@@ -298,14 +297,6 @@ impl LinkEstimate {
     /// Returns the bytes that grants and queued frames should cover.
     pub fn get_grant_target(&self) -> u64 {
         self.convert_to_bytes(GRANT_HORIZON).max(2 * self.get_chunk_length())
-    }
-
-    /// Returns that target after the link has waited `starvation_duration` for granted frames. It grows only up to the target
-    /// of an earlier, higher rate. A rate rises only if it is delivered, which the usual target prevents if all ranks are late.
-    pub fn extend_grant_target(&self, starvation_duration: Duration) -> u64 {
-        let former_rate = if self.is_slow() { 0.0 } else { self.controller.get_former_rate() };
-        let extended_target = self.convert_to_bytes((GRANT_HORIZON + starvation_duration).min(MAX_GRANT_HORIZON));
-        extended_target.min((former_rate * GRANT_HORIZON.as_secs_f64()) as u64).max(self.get_grant_target())
     }
 
     /// Returns the unconfirmed bulk bytes at which no further frame may leave.

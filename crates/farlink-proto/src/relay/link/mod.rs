@@ -29,7 +29,7 @@ mod transport;
 use std::time::Duration;
 
 use self::control_lane::ControlLane;
-use self::control_load::{CongestionMeter, ShareMeter};
+use self::control_load::ShareMeter;
 use self::dial_schedule::DialSchedule;
 use self::estimate::LinkEstimate;
 use self::limit::LimitMeter;
@@ -54,7 +54,7 @@ use super::siblings::Siblings;
 use super::succession::SuccessorProbes;
 use super::timers::Timer;
 use crate::wire::handshake::{RelayIdentity, decode_answer};
-use crate::wire::hop::{ControlLoad, PeerHeartbeat, PeerMessage, RouteMessage, SlotReports};
+use crate::wire::hop::{PeerHeartbeat, PeerMessage, RouteMessage, SlotReports};
 use crate::wire::routed::{JOIN_RUN_ID, PROBING_FAILURE_COUNT, Route};
 use crate::{Action, ConnectError, ConnectionId, Frame, Lane, Refusal, Time, TransportSample, WireError};
 
@@ -91,11 +91,8 @@ pub(crate) struct SiteLink {
     state: StateMachine,
     estimate: LinkEstimate,
     bulk: BulkSender,
-    /// Since when grants have been open while no bulk frame was queued.
-    starvation_start: Option<Time>,
     control: ControlLane,
     control_share: ShareMeter,
-    control_congestion: CongestionMeter,
     transport: LinkTransport,
     /// The send time of the newest heartbeat that a peer has echoed, and of the newest confirmation of bulk bytes.
     echo_time: Time,
@@ -119,10 +116,8 @@ impl SiteLink {
             state: StateMachine::new(now),
             estimate: LinkEstimate::new(context, site),
             bulk: BulkSender::default(),
-            starvation_start: None,
             control: ControlLane::default(),
             control_share: ShareMeter::default(),
-            control_congestion: CongestionMeter::default(),
             transport: LinkTransport::new(context, site),
             echo_time: Time(0),
             progress_time: None,
@@ -187,12 +182,8 @@ impl SiteLink {
         self.control.get_overflow_time().max(self.peer_overflow_time)
     }
 
-    pub fn get_control_load(&self, now: Time) -> ControlLoad {
-        match self.control_congestion.compute_limit(now) {
-            Some(limit) if limit < self.estimate.estimate_capacity() => ControlLoad::Congested(limit as u64),
-            _ if self.control_share.is_busy(now) => ControlLoad::Busy,
-            _ => ControlLoad::Normal,
-        }
+    pub fn is_control_lane_busy(&self, now: Time) -> bool {
+        self.control_share.is_busy(now)
     }
 
     pub fn has_payload(&self) -> bool {
@@ -221,12 +212,10 @@ impl SiteLink {
         self.estimate.get_rate()
     }
 
-    pub fn plan_grants(&mut self, now: Time, context: &Context, has_open_grants: bool) -> GrantPlan {
-        let queued_bytes = self.bulk.get_queued_bytes();
-        self.starvation_start = (queued_bytes == 0 && has_open_grants).then(|| self.starvation_start.unwrap_or(now));
+    pub fn plan_grants(&self, context: &Context) -> GrantPlan {
         let (estimate, measurement) = (&self.estimate, self.estimate.get_measurement());
         let limit = context.budget.compute_grant_limit(estimate.has_long_round_trip());
-        let target = estimate.extend_grant_target(now - self.starvation_start.unwrap_or(now)).min(limit);
+        let (target, queued_bytes) = (estimate.get_grant_target().min(limit), self.bulk.get_queued_bytes());
         let rate = estimate.get_rate();
         let convert_to_duration = |bytes: u64| Duration::from_secs_f64(bytes as f64 / rate);
         GrantPlan {
@@ -462,9 +451,6 @@ impl SiteLink {
         }
         feedback::update_estimate(now, context, &mut self.estimate, &mut self.peers);
         if !self.estimate.is_slow() {
-            let (measurement, capacity) = (self.estimate.get_measurement(), self.estimate.estimate_capacity());
-            let relay_count = self.estimate.get_controller().get_serving_count();
-            self.control_congestion.handle_feedback(now, measurement, relay_count, capacity);
             self.bulk.padding.update_warm_up(now, &mut self.estimate);
             if self.transport.update_stream_counts(now, context, &self.estimate, &self.peers) {
                 self.estimate.get_controller_mut().repeat_probing();
@@ -540,7 +526,6 @@ impl SiteLink {
             let is_lossy = self.transport.get_stream_counts().needs_udp_control;
             let sent_bytes = self.control.flush_frames(now, context, &self.estimate, &mut self.peers, is_lossy);
             self.bulk.charge_rate_cap(now, &self.estimate, sent_bytes);
-            self.control_congestion.add_bytes(sent_bytes);
         }
     }
 

@@ -191,10 +191,6 @@ impl<'a> SlotList<'a> {
         self.iter_slots().map(|slot| slot.attachments.grants.sum_backlogs(site)).fold(0, u64::saturating_add)
     }
 
-    pub fn has_open_grants(self, site: usize) -> bool {
-        self.iter_slots().any(|slot| slot.attachments.grants.get_open_bytes(site) != [0; 2])
-    }
-
     pub fn has_demand(self, site: usize) -> bool {
         self.iter_slots().any(|slot| slot.attachments.grants.has_demand(site))
     }

@@ -162,14 +162,6 @@ impl FastController {
             .then_some((MAX_OVERSHOOT_ROUND_COUNT * round_bytes) as u64)
     }
 
-    /// Returns this relay's share of the highest rate that the site has sustained, or 0 while its path has a queue.
-    pub fn get_former_rate(&self) -> f64 {
-        if self.link.has_queue() || self.gateway.has_queue() {
-            return 0.0;
-        }
-        (self.share * self.inbound.get_peak_site_rate()).min(self.rate_limit)
-    }
-
     pub fn get_serving_count(&self) -> usize {
         self.serving_count
     }

@@ -33,10 +33,6 @@ pub(super) struct InboundMeter {
 }
 
 impl InboundMeter {
-    pub fn get_peak_site_rate(&self) -> f64 {
-        self.peak_site_rate
-    }
-
     /// Handles a round of `duration`, after which the relay has delivered `byte_count` bytes to its ranks in all. Returns
     /// whether the outbound direction should probe for more capacity.
     pub fn finish_round(&mut self, duration: Duration, byte_count: u64, outbound: Option<OutboundRound>) -> bool {
