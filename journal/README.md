@@ -182,6 +182,7 @@ Bugs:
 - [A scan kept one operand for each round](bug-scan-keeps-an-operand-for-each-round.md)
 - [Probes and posted receives behind the envelope limit were slow](bug-slow-probes-at-envelope-limit.md)
 - [A probe or a cancellation missed a message that a native one had overtaken](bug-native-message-overtakes.md)
+- [A probe of another thread made `MPI_Iprobe` miss an overtaken message](bug-thread-clears-native-record.md)
 - [A relay exceeded a small `relay_memory`](bug-small-relay-memory.md)
 - [Many bulk threads exceeded a small `relay_memory`](bug-threads-exceed-relay-memory.md)
 - [A receive into a write-protected buffer killed the rank](bug-tracked-receive-buffer.md)

@@ -40,6 +40,13 @@ fn probes_and_cancellations_see_a_message_that_a_native_one_has_overtaken() {
     }
 }
 
+#[test]
+fn probe_of_another_thread_does_not_hide_a_message_that_a_native_one_has_overtaken() {
+    let fixture = Fixture::new([Mpi::OpenMpi; 2], "order_across_paths.c", &["-DHAS_PROBING_THREAD=1"]);
+    let outcome = fixture.expect_success("", &[]);
+    assert_eq!(outcome.count_lines("missed messages: 0"), 1, "{}", outcome.output);
+}
+
 /// Correct: the probe finds the message, which waits at its sender behind the envelope limit.
 #[test]
 fn known_issue_probe_misses_a_message_in_transit_that_a_native_one_has_overtaken() {

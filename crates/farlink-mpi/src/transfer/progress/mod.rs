@@ -62,8 +62,12 @@ pub fn record_native_result() {
 /// Call it before a non-blocking probe or the cancellation of a receive.
 #[inline]
 pub fn read_local_input() {
-    // A call with an array of requests can complete a native one without a record.
-    if HAS_NATIVE_RESULT.load(Ordering::Relaxed) || super::request::has_registered_requests() {
+    // A call with an array of requests can complete a native one without a record. Another thread can clear the record
+    // of a native call before that returns.
+    if HAS_NATIVE_RESULT.load(Ordering::Relaxed)
+        || super::request::has_registered_requests()
+        || get_session().has_concurrent_calls
+    {
         HAS_NATIVE_RESULT.store(false, Ordering::Relaxed);
         let local = get_session().endpoint.get_local();
         (0..MAX_INPUT_PASS_COUNT).all(|_| (run_without_yield(poll_channel) == Some(true)) | local.run_pass());
