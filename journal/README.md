@@ -597,6 +597,7 @@ Bugs:
 - [A sensor's command outlived a killed relay, and could keep its ports](bug-sensor-outlives-killed-relay.md)
 - [A sensor's command outlived its relay](bug-sensor-outlives-relay.md)
 - [A sensor with `=` in its path still lost exported Bash functions](bug-sensor-path-with-equals-sign.md)
+- [Failed reads did not interrupt a sensor's three readings in a row](bug-failed-read-between-sensor-readings.md)
 - [The supervisor failed under a blocked SIGCHLD, and in a directory named `~run`](bug-supervisor-inherits-settings.md)
 - [The supervisor exited when it could not spawn the next relay](bug-supervisor-spawn-failure.md)
 - [The memory limit of a co-mounted control group was missed](bug-co-mounted-control-group.md)
@@ -618,6 +619,10 @@ Bugs:
 - [`status` gave the previous run's success after a refused submission](bug-status-after-a-refused-submission.md)
 - [The documented replacement of a gateway ended a named run](bug-status-ignores-named-runs.md)
 - [`status` approved the replacement of a gateway without a test of its ranks](bug-status-healthy-without-a-test.md)
+- [`status` said `HEALTHY` beside a stalled named run](bug-status-healthy-beside-a-stalled-named-run.md)
+- [The replacement of a gateway can leave a waiting run without a relay](bug-replacement-strands-a-waiting-run.md)
+- [`status --run` gave the previous success for members that were refused together](bug-status-after-several-refused-members.md)
+- [`check --offline` accepted a `relay_memory` that relays refuse](bug-offline-check-accepts-a-small-relay-memory.md)
 - [Two runs proceeded under one name](bug-two-runs-under-one-name.md)
 - [A duplicate with other rank counts failed the waiting submission](bug-duplicate-with-other-rank-counts.md)
 - [`drain` and `check` approved a relay that could not carry the job's chunks](bug-route-test-uses-short-frames.md)

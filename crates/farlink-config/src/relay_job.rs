@@ -27,10 +27,14 @@ impl Job {
                  sensor {name:?}; use a copy of your own, and run chmod go-w on it"
             ));
         }
-        if let Some(size) = job.relay_memory.filter(|size| *size < MIN_RELAY_MEMORY) {
-            let [size, minimum] = [size, MIN_RELAY_MEMORY].map(format_size);
-            return reject_file(format!("relay_memory = {size} is below the {minimum} that a relay needs; raise it"));
-        }
+        job.check_relay_memory().map_err(|error| error.with_path(path))?;
         Ok(job)
+    }
+
+    /// Returns an error if every relay refuses this `relay_memory`.
+    pub fn check_relay_memory(&self) -> Result<(), ConfigError> {
+        let Some(size) = self.relay_memory.filter(|size| *size < MIN_RELAY_MEMORY) else { return Ok(()) };
+        let [size, minimum] = [size, MIN_RELAY_MEMORY].map(format_size);
+        Err(ConfigError::new(format!("relay_memory = {size} is below the {minimum} that a relay needs; raise it")))
     }
 }

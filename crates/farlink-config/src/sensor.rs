@@ -123,6 +123,11 @@ impl Alarm {
         self.update_level(self.thresholds.warning, Thresholds { critical, ..self.thresholds })
     }
 
+    /// Takes a poll without a reading, which interrupts a series of consecutive readings.
+    pub fn handle_missing_reading(&mut self) {
+        self.confirmation_count = 0;
+    }
+
     fn update_level(&mut self, reading: f64, Thresholds { clear, warning, critical }: Thresholds) -> AlarmLevel {
         let [reading, clear, warning, critical] =
             [reading, clear, warning, critical].map(|value| self.thresholds.compute_severity(value));

@@ -344,3 +344,18 @@ fn launch_with_another_secret_replaces_the_previous_success_after_a_relay_restar
     }
     finish_member(&mut deployment);
 }
+
+/// Correct: `status` is `DEGRADED`, because the waiting rank cannot reach the new `lan_address`.
+#[test]
+fn known_issue_status_omits_a_waiting_run_that_cannot_reach_a_replaced_relay() {
+    let mut deployment = Deployment::new([1, 1], [1, 1]);
+    let mut relays = deployment.start_relays();
+    let _waiting_rank = with_run(&mut deployment, "member", [1, 1], |deployment| Rank::start(deployment, 0));
+    deployment.wait_for_command_output(&["status", "--run", "member", "--site", "atmosphere"], "HEALTHY: joining");
+    relays[0].stop_with_signal(Signal::KILL);
+    wait_until(|| deployment.get_status(1).run_names.iter().all(|run| run.idle_time > Duration::from_secs(4)));
+    deployment.job.relays[0].lan_address = deployment.reserve_port().into();
+    relays[0] = deployment.start_relay(0);
+    let report = deployment.wait_for_command_output(&["status", "--site", "ocean"], "HEALTHY: idle");
+    assert!(!report.contains("member"), "{report}");
+}

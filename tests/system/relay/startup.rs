@@ -92,9 +92,11 @@ fn rank_that_rejects_its_settings_replaces_the_previous_run() {
 fn relay_refuses_a_relay_memory_that_its_process_would_exceed() {
     let mut deployment = Deployment::new([1, 1], [1, 1]);
     deployment.job.relay_memory = Some(16 << 20);
-    deployment.run_command(&["check", "--offline"], 0);
+    let offline_output = deployment.run_command(&["check", "--offline"], 2);
     let command = deployment.create_command(&["timeout", "30"], &deployment.job, &["relay", "--name", "ocean-1"]);
-    for output in [expect_output(command, 2), deployment.run_command(&["check", "--name", "ocean-1"], 1)] {
+    for output in
+        [offline_output, expect_output(command, 2), deployment.run_command(&["check", "--name", "ocean-1"], 1)]
+    {
         assert_contains(&output, "relay_memory = 16 MiB is below the 24 MiB that a relay needs");
     }
 }

@@ -82,7 +82,9 @@ impl JobHealth {
         ranks.unrouted = evaluator.evaluate_routes(&ranks);
         let mut covered_ranks = evaluator.table.collect_tested_ranks();
         covered_ranks.insert_all(&ranks.finalizing);
-        let has_untested_ranks = ranks.phase == "running" && !covered_ranks.contains_all(&ranks.connected);
+        // A rank that is between two connections still counts as heard.
+        let has_untested_ranks =
+            ranks.phase == "running" && !covered_ranks.contains_all(&(0..job.get_world_size()).into());
         let sites = (0..job.sites.len()).filter(|_| !matches!(ranks.phase, "joining" | "not started"));
         let totals = sites.filter_map(|site| evaluator.find_totals(site)).collect();
 
@@ -131,7 +133,7 @@ impl JobHealth {
             }
         }
         if is_unproven(&health) {
-            let message = "some ranks have connected only after each test of the routes began".to_owned();
+            let message = "some ranks were not connected at the start of any test of the routes".to_owned();
             health.add_finding(Finding { condition: Condition::Degraded, subject: Subject::Path, message });
         }
         health

@@ -327,3 +327,33 @@ fn run_is_healthy_only_after_a_test_of_all_connected_ranks() {
         assert_eq!(JobHealth::survey_all_ranks(survey_health).condition, expected);
     }
 }
+
+#[test]
+fn named_run_counts_while_any_rank_is_heard_although_a_site_has_closed_its_connections() {
+    for (disconnected_ranks, expected) in [(0..4, Condition::Degraded), (0..8, Condition::Healthy)] {
+        let mut member = Example::new(2);
+        member.remove_ranks(disconnected_ranks.into());
+        let member_health = member.evaluate_health();
+        assert_eq!(member_health.condition, Condition::Stalled);
+        let run = farlink_proto::RunNameStatus {
+            name: Some("member".parse().unwrap()),
+            rank_counts: vec![4, 4],
+            idle_time: Duration::ZERO,
+            is_running: false,
+        };
+        let mut health = Example::new(2).evaluate_health();
+        health.add_named_runs(Vec::from_iter(NamedRunHealth::summarize_run(run, member_health)));
+        assert_eq!(health.condition, expected, "{}", health.summary);
+    }
+}
+
+#[test]
+fn young_run_is_not_healthy_while_a_heard_rank_is_neither_connected_nor_tested() {
+    let mut example = Example::new(2);
+    example.remove_ranks((0..4).into());
+    for status in example.iter_statuses() {
+        (status.runs[0].age, status.runs[0].heard) = (Duration::ZERO, (0..8).into());
+    }
+    assert_eq!(example.evaluate_health().condition, Condition::Healthy);
+    assert_eq!(JobHealth::survey_all_ranks(|_| example.evaluate_health()).condition, Condition::Degraded);
+}

@@ -26,6 +26,24 @@ pub struct NamedRunHealth {
     has_untested_ranks: bool,
 }
 
+impl NamedRunHealth {
+    /// Summarizes the `health` of `run`, if it has a name.
+    pub(super) fn summarize_run(run: RunNameStatus, health: JobHealth) -> Option<Self> {
+        let JobHealth { condition, summary, findings, ranks, has_untested_ranks, .. } = health;
+        // `is_running` is false while all ranks of one site are between two connections.
+        let is_current =
+            (run.is_running || matches!(ranks.phase, "joining" | "running")) && condition != Condition::Failed;
+        Some(Self {
+            name: run.name?,
+            rank_counts: run.rank_counts,
+            condition,
+            summary,
+            current_findings: if is_current { findings } else { Vec::new() },
+            has_untested_ranks: has_untested_ranks && is_current,
+        })
+    }
+}
+
 /// Returns the run names in `answers`, sorted by name. Of the rank counts of one name, those in use come first.
 pub fn list_run_names(answers: &[Option<Answer>]) -> Vec<RunNameStatus> {
     merge_run_names(answers.iter().flatten().flatten())
@@ -81,19 +99,11 @@ impl Surveyor {
         let mut names = if self.job.run_name.is_none() { list_run_names(answers) } else { Vec::new() };
         names.dedup_by(|later, earlier| later.name == earlier.name);
         let evaluate_run = |run: RunNameStatus| {
-            let (surveyor, name) = (self.select_run(&run)?, run.name?);
-            let JobHealth { condition, summary, findings, ranks, has_untested_ranks, .. } =
-                JobHealth::evaluate_answers(&surveyor.job, &surveyor.repeat_survey(answers));
-            let is_current = (run.is_running || ranks.phase == "joining") && condition != Condition::Failed;
-            let current_findings = if is_current { findings } else { Vec::new() };
-            Some(NamedRunHealth {
-                name,
-                rank_counts: run.rank_counts,
-                condition,
-                summary,
-                current_findings,
-                has_untested_ranks: has_untested_ranks && is_current,
-            })
+            let surveyor = run.name.as_ref().and_then(|_| self.select_run(&run))?;
+            NamedRunHealth::summarize_run(
+                run,
+                JobHealth::evaluate_answers(&surveyor.job, &surveyor.repeat_survey(answers)),
+            )
         };
         names.into_iter().filter_map(evaluate_run).collect()
     }

@@ -66,6 +66,9 @@ impl SensorState {
                     tracing::warn!(sensor, error, "cannot read sensor");
                 }
                 let reading = suspect_reading.filter(|_| self.has_had_valid_reading);
+                if reading.is_none() {
+                    self.alarm.handle_missing_reading();
+                }
                 reading.map(|reading| (reading, self.alarm.handle_suspect_reading()))
             }
             &Ok(reading) => {
@@ -139,6 +142,21 @@ mod tests {
             (0..suspect_count).for_each(|_| state.record_result(suspect.clone(), now));
             assert_eq!(state.level, if suspect_count == 3 { AlarmLevel::Warning } else { AlarmLevel::Normal });
             state.record_result(Ok(20.0), now);
+        }
+    }
+
+    #[test]
+    fn failed_read_resets_the_count_of_consecutive_readings() {
+        let now = Instant::now();
+        let mut state = SensorState::new(create_sensor(SensorSource::File("unused".into())), now);
+        for (reading, expected) in [(90.0, AlarmLevel::Warning), (20.0, AlarmLevel::Normal)] {
+            let previous_level = state.level;
+            for result in [Ok(reading), Ok(reading), Err("broken".to_owned().into()), Ok(reading), Ok(reading)] {
+                state.record_result(result, now);
+                assert_eq!(state.level, previous_level);
+            }
+            state.record_result(Ok(reading), now);
+            assert_eq!(state.level, expected);
         }
     }
 

@@ -81,7 +81,11 @@ impl Report {
 
 pub fn run_command(arguments: Arguments) -> anyhow::Result<ExitCode> {
     let mut report = Report::default();
-    match arguments.connection.as_ref().map(ConnectionArguments::create_surveyor).transpose()? {
+    let surveyor = arguments.connection.as_ref().map(ConnectionArguments::create_surveyor).transpose()?;
+    if let Some(surveyor) = surveyor.as_ref().filter(|_| arguments.offline) {
+        surveyor.job.check_relay_memory()?;
+    }
+    match surveyor {
         Some(surveyor) if !arguments.offline => check_deployment(&surveyor, &arguments, &mut report)?,
         Some(surveyor) if arguments.program.is_empty() => {
             let text = surveyor.job.to_toml();

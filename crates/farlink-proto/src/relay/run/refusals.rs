@@ -1,5 +1,6 @@
 //! The records of refused submissions. Without one, the outcome of the previous run would pass for theirs.
 
+use std::collections::BTreeMap;
 use std::net::IpAddr;
 use std::time::Duration;
 
@@ -12,16 +13,32 @@ use crate::wire::handshake::{Client, Hello};
 use crate::wire::routed::RunKey;
 use crate::{Launch, OperatorRequest, Refusal, Time};
 
-/// Other relays report the names that they know within this time. Later, a run may have followed the refusal.
-const NAME_REPORT_TIMEOUT: Duration = Duration::from_secs(10);
+/// Far more than the slots of a relay. Unauthenticated clients choose the names, so their count needs a limit.
+const MAX_UNKNOWN_NAME_COUNT: usize = 1024;
 
-/// A launch with another secret or release, whose run name has no slot.
+/// The launches with another secret or release whose run names have no slot.
+#[derive(Default)]
 pub(crate) struct UnknownRunRefusal {
+    /// The latest launch of each name.
+    launches: BTreeMap<RunName, RefusedLaunch>,
+}
+
+impl UnknownRunRefusal {
+    /// Evicts the oldest launch beyond `MAX_UNKNOWN_NAME_COUNT`.
+    fn insert_launch(&mut self, name: RunName, launch: RefusedLaunch) {
+        self.launches.insert(name, launch);
+        if self.launches.len() > MAX_UNKNOWN_NAME_COUNT {
+            let oldest = self.launches.iter().min_by_key(|(_, launch)| launch.time).map(|(name, _)| name.clone());
+            self.launches.retain(|name, _| Some(name) != oldest.as_ref());
+        }
+    }
+}
+
+struct RefusedLaunch {
     time: Time,
-    name: RunName,
     /// For the report without a run name.
     description: String,
-    /// For the slot of `name`, once another relay has reported it.
+    /// For the slot of its run name, once another relay has reported it.
     status: String,
 }
 
@@ -140,16 +157,17 @@ impl RelayEngine {
             has_slot = true;
         });
         if let Some(name) = run_name.filter(|_| !has_slot) {
-            self.unknown_run_refusal = Some(UnknownRunRefusal { time: now, name: name.clone(), description, status });
+            let launch = RefusedLaunch { time: now, description, status };
+            self.unknown_run_refusal.get_or_insert_default().insert_launch(name.clone(), launch);
         }
     }
 
-    /// Creates the slot of `run`, which another relay has, if a launch of that name has just been refused for lack of
+    /// Creates the slot of `run`, which another relay has, if a launch of that name has been refused for lack of
     /// one, as after a restart. Returns the status of that launch.
     pub(crate) fn create_slot_for_refusal(&mut self, now: Time, run: &NamedRun) -> Option<String> {
-        let is_pending =
-            |refusal: &mut UnknownRunRefusal| refusal.name == run.name && now - refusal.time < NAME_REPORT_TIMEOUT;
-        let UnknownRunRefusal { time, status, .. } = self.unknown_run_refusal.take_if(is_pending)?;
+        let launch = self.unknown_run_refusal.as_mut()?.launches.remove(&run.name);
+        // An outage can delay the report for as long as the other relay retains the previous outcome.
+        let RefusedLaunch { time, status, .. } = launch.filter(|launch| now - launch.time < RETENTION_DURATION)?;
         // A client has created the slot since, so it belongs to a later submission.
         if self.get_slots().find_slot(RunKey::new(Some(run))).is_some() {
             return None;
@@ -162,7 +180,8 @@ impl RelayEngine {
     pub(crate) fn describe_last_refusal(&self, now: Time) -> Option<(String, Duration)> {
         // These belong to no slot. Where all runs have names, no rank is admitted to the one without, so they must expire.
         let unknown_run = self.unknown_run_refusal.iter().filter(|_| self.slot.key == RunKey::UNNAMED);
-        let unknown_run = unknown_run.map(|refusal| (refusal.time, refusal.description.clone()));
+        let latest_launch = unknown_run.flat_map(|refusal| refusal.launches.values()).max_by_key(|launch| launch.time);
+        let unknown_run = latest_launch.map(|launch| (launch.time, launch.description.clone()));
         let mut others = self.other_release_refusal.clone().into_iter().chain(unknown_run);
         let refusal = self.slot.last_mismatch.clone().or(others.find(|(time, _)| now - *time < RETENTION_DURATION));
         refusal.map(|(time, description)| (description, now - time))
@@ -179,5 +198,22 @@ impl RelayEngine {
         self.supersede_runs(now, launch);
         self.slot.membership.launches.mark_change();
         self.context.invalidate_routes();
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn oldest_unknown_name_is_evicted_at_the_limit() {
+        let mut refusal = UnknownRunRefusal::default();
+        let create_name = |index: usize| format!("member-{}", MAX_UNKNOWN_NAME_COUNT - index).parse().unwrap();
+        for index in 0..=MAX_UNKNOWN_NAME_COUNT {
+            let launch = RefusedLaunch { time: Time(index as u64), description: String::new(), status: String::new() };
+            refusal.insert_launch(create_name(index), launch);
+        }
+        assert_eq!(refusal.launches.len(), MAX_UNKNOWN_NAME_COUNT);
+        assert!(!refusal.launches.contains_key(&create_name(0)));
     }
 }

@@ -94,3 +94,47 @@ fn only_a_submission_of_another_release_is_a_failed_start_and_only_of_its_name()
         assert_eq!([0, 1].map(|index| !statuses[index].1.startup.early_exits.is_empty()), expected);
     }
 }
+
+#[test]
+fn restarted_relay_applies_the_refusal_of_each_name_also_after_an_outage() {
+    let runs = Vec::from_iter(
+        (0..8).map(|index| NamedRun { name: format!("member-{index}").parse().unwrap(), rank_counts: vec![1, 1] }),
+    );
+    for outage_seconds in [0, 500] {
+        let mut engines = [0, 2].map(|relay| RelayEngine::new(Time(0), Context::create_example().job, relay, 1));
+        let refusal_time = Time(0) + Duration::from_secs(20);
+        for run in &runs {
+            engines[1]
+                .enter_slot(Time(0), (Some(run), SlotAccess::Member), |engine| engine.slot.record_own_use(Time(0)))
+                .unwrap();
+            engines[0].handle_secret_notice(refusal_time, [192, 0, 2, 1].into(), Some(&run.name));
+        }
+        let report_time = refusal_time + Duration::from_secs(outage_seconds);
+        let report_times = [0, 1, 2].map(|seconds| report_time + Duration::from_secs(seconds));
+        report_times.into_iter().for_each(|time| exchange_reports(&mut engines, time));
+        let failure_counts = engines.each_mut().map(|engine| {
+            let statuses = engine.list_statuses(report_times[2]);
+            statuses.iter().filter(|(_, status)| !status.startup.early_exits.is_empty()).count()
+        });
+        assert_eq!(failure_counts, [runs.len(); 2], "after an outage of {outage_seconds} s");
+    }
+}
+
+/// Correct: no relay reports a failed start, because the run is later than the refusal.
+#[test]
+fn known_issue_relay_that_missed_a_whole_run_reports_the_refusal_before_it() {
+    let mut engines = [0, 2].map(|relay| RelayEngine::new(Time(0), Context::create_example().job, relay, 1));
+    let run = NamedRun { name: "member".parse().unwrap(), rank_counts: vec![1, 1] };
+    let convert_seconds = |seconds| Time(0) + Duration::from_secs(seconds);
+    engines[0].handle_secret_notice(Time(0), [192, 0, 2, 1].into(), Some(&run.name));
+    let (run_time, run_log) = (convert_seconds(30), crate::RunLog { closed: (0..2).into(), ..Default::default() });
+    let finish_run = |engine: &mut RelayEngine| {
+        engine.slot.record_own_use(run_time);
+        engine.slot.membership.runs.merge_run_log(run_time, &mut engine.context, 1, &run_log);
+    };
+    engines[1].enter_slot(run_time, (Some(&run), SlotAccess::Member), finish_run).unwrap();
+    (60..64).for_each(|seconds| exchange_reports(&mut engines, convert_seconds(seconds)));
+    for mut engine in engines {
+        assert!(engine.list_statuses(convert_seconds(63))[1].1.startup.early_exits[&0].contains("another secret"));
+    }
+}
