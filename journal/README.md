@@ -234,6 +234,7 @@ Bugs:
 - [A fault that stopped only the native library hung the job](bug-native-library-stalls.md)
 - [A direct transfer behind a long native message ended a healthy job](bug-direct-transfer-behind-native-message.md)
 - [A lost direct transfer had no timeout beside a native wait or rare polls](bug-direct-transfer-without-timeout.md)
+- [The backoff of resends delays a failover](bug-resend-backoff-delays-a-failover.md)
 - [A call of the channel never returned after a reset](bug-channel-call-never-returns.md)
 - [A pending direct receive hid a deadlock](bug-direct-receive-hides-a-deadlock.md)
 - [`deadlock_timeout` failed two correct programs](bug-false-deadlock-in-callbacks-and-alarms.md)

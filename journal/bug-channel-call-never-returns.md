@@ -12,3 +12,11 @@ A peer that waits for a direct transfer may [notice earlier](bug-direct-transfer
 **Limits.** It applies only to Open MPI's `ob1` layer, because under libfabric a non-blocking call [can wait for a peer that computes](bug-first-native-send-blocks.md). It is also off once any call may access a file or run a function of the program, and in finalize.
 
 **Test.** `native_channel::native_call_of_the_channel_that_never_returns_fails_the_job` registers a progress callback that blocks, and hangs without the fix.
+
+## Undone
+
+The fix above, commit 27534d7d, is undone, with its tests. An independent, model-run test of it found:
+
+- The watchdog ended a healthy job whose signal handler ran for over 2 × `failure_timeout` + 3 s in a wait, as one that writes a checkpoint can (7 of 7).
+
+A false failure without a fault is worse than a hang that a native run has too. The expected-failure test is `known_issue_native_call_of_the_channel_that_never_returns_hangs_the_job`.

@@ -17,3 +17,14 @@
 **Limit.** The bound sums only the requests between two waits, and assumes 1 MiB/s. A program that queues far more than its bound, on a network near that rate, could still fail.
 
 **Tests.** `native_channel::direct_transfer_waits_behind_a_slow_native_message` paces the library's sockets, and fails without the fix. `native_transfers_of_either_rank_postpone_the_timeout_of_a_direct_transfer` simulates the times.
+
+## Undone
+
+The fix above, commit 27534d7d, is undone, with its tests. An independent, model-run test of it found:
+
+- A healthy job failed behind 10,000 native messages below 64 KiB while its receiver polled every few milliseconds, which had passed before (4 of 4).
+- It still failed behind `MPI_Put` (5 of 5), and now did in a blocking `MPI_Win_fence` (2 of 2).
+
+**Wrong guess:** that Farlink can bound what the library has queued.
+
+A false failure without a fault is worse than a hang that a native run has too. The expected-failure test is `known_issue_direct_transfer_behind_a_slow_native_message_ends_the_job`.

@@ -62,7 +62,7 @@ use self::directory::Directory;
 use self::inbox::{MessageKey, Receive};
 pub use self::native::{
     Activity, DIRECT_TAG_COUNT, DirectTransfer, MAX_NATIVE_PEER_COUNT, MAX_PACKET_SIZE, MIN_DIRECT_LENGTH, NativeEvent,
-    NativeLoad, NativeOperation, Packet, PairingStep, PathByteCounts,
+    NativeOperation, Packet, PairingStep, PathByteCounts,
 };
 use self::progress::{ProgressThread, WAKER_TOKEN};
 use self::protocol::Protocol;

@@ -307,10 +307,6 @@ impl Outbox {
         !(self.posted.is_empty() && self.streaming.is_empty())
     }
 
-    pub(crate) fn has_queued_fragments(&self) -> bool {
-        !self.streaming.is_empty()
-    }
-
     #[inline]
     pub(crate) fn has_output(&self) -> bool {
         self.has_controls() || self.has_admitted_envelope() || !self.streaming.is_empty()

@@ -205,10 +205,9 @@ pub(crate) enum ChannelControl {
     },
     /// A second has passed in which no direct transfer of the pair has completed.
     TransferQuery,
-    /// The sender has advanced its library in `active_tick_count` ticks since its last answer. Its native transfers with all
-    /// ranks have up to `byte_count` bytes.
+    /// The sender's direct transfers with all ranks have `byte_count` bytes.
     TransferAnswer {
-        active_tick_count: u64,
+        is_polling: bool,
         byte_count: u64,
     },
 }

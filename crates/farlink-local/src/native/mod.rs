@@ -17,7 +17,6 @@ use parking_lot::MutexGuard;
 pub use self::packet::{MAX_PACKET_SIZE, Packet};
 use super::LocalEndpoint;
 use super::inbox::MessageKey;
-use super::protocol::Protocol;
 use super::state::State;
 
 /// The number of tags of direct messages. A receiver gives each tag to one message at a time.
@@ -40,15 +39,6 @@ pub enum Activity {
     Blocked,
     /// A thread that cannot use the channel waits for messages.
     Forwarding,
-}
-
-/// The application's own use of the library that carries the channel.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub struct NativeLoad {
-    /// Whether it is in a call that advances the library, and only waits for other ranks.
-    pub is_waiting: bool,
-    /// An upper bound of the bytes of its pending transfers.
-    pub byte_count: u64,
 }
 
 /// The payload of a direct message, or the empty message that replaces it.
@@ -146,16 +136,6 @@ impl LocalEndpoint {
     /// Returns whether an operation waits for a direct transfer. One that stalls fails its pair.
     pub fn awaits_direct_transfer(&self) -> bool {
         self.core.lock_state().protocol.awaits_direct_transfer()
-    }
-
-    /// Sets what the timeout of direct transfers assumes until the next call.
-    pub fn set_native_load(&self, load: NativeLoad) {
-        self.core.lock_state().protocol.set_native_load(load);
-    }
-
-    /// Fails this rank, whose library does not return from a call of the channel.
-    pub fn report_blocked_front_end(&self) {
-        self.update_protocol(Protocol::exclude_own_rank);
     }
 
     /// Records that the front end has looked for a packet. Concurrent calls may count as one.

@@ -18,7 +18,7 @@ use crate::native::output::{NativeOutput, NumberingWriter};
 use crate::native::packet::{PacketPool, decode_packet, iter_records};
 use crate::native::window::PacketWindow;
 use crate::native::{
-    DIRECT_TAG_COUNT, DirectTransfer, MIN_DIRECT_LENGTH, NativeEvent, NativeLoad, NativeOperation, PathByteCounts,
+    DIRECT_TAG_COUNT, DirectTransfer, MIN_DIRECT_LENGTH, NativeEvent, NativeOperation, PathByteCounts,
 };
 use crate::outbox::Outbox;
 use crate::record::{Control, Record, RecordWriter, decode_record};
@@ -61,7 +61,6 @@ pub(super) struct NativeChannel {
     pub is_open: bool,
     pub pairing: Pairing,
     pub fallback: Fallback,
-    pub load: NativeLoad,
     pub pool: PacketPool,
     /// The peers that may have queued packets, or need an acknowledgment.
     pub ready_ranks: Vec<u32>,

@@ -4,10 +4,8 @@
 //! follows the native send, or else a request after the native receive.
 //!
 //! A transfer that never completes fails its pair. TCP cannot take over, because the library keeps the buffers. The library
-//! shows no partial progress, and may need calls of both ranks, so a rank asks its peer each second. A tick is *served* if this
-//! rank has polled, which alone shows a completion, and if the peer has polled or [waited](NativeLoad::is_waiting). The
-//! timeout starts once the served ticks suffice for all that may precede the transfer, and counts each second with one.
-//! A late answer shows a cut, after which both counts restart.
+//! may need calls of both ranks, so only the time in which both poll counts: a rank asks its peer each second, and counts
+//! the answers. A late answer shows a cut, after which the count restarts.
 
 use std::time::Duration;
 
@@ -15,19 +13,19 @@ use rustc_hash::FxHashMap;
 
 use super::Protocol;
 use crate::inbox::MessageKey;
-use crate::native::{DirectTransfer, NativeLoad};
+use crate::native::DirectTransfer;
 use crate::record::{ChannelControl, Control, Notice};
 
 /// The ticks of the fallback timer between two queries, which last at least a second.
 const TICKS_PER_QUERY: u64 = 500;
-/// The least rate of all native transfers of one rank, in bytes per `TICKS_PER_QUERY` served ticks.
+/// The least rate of all direct transfers of one rank, in bytes per second.
 const MIN_RATE: u64 = 1 << 20;
-/// Served ticks for short native messages, and for the library's retransmission timer after a cut that delays no answer.
-const MARGIN_TICK_COUNT: u64 = 3 * TICKS_PER_QUERY;
+/// Added to `failure_timeout`, for the library's retransmission timer after a cut that delays no answer.
+const TIMEOUT_MARGIN: Duration = Duration::from_secs(3);
 /// The longest retransmission timer of Linux's TCP.
 const MAX_BACKOFF_SECONDS: u64 = 120;
-/// The ticks for which a rank measures its service after a query, so that it can answer the next one.
-const MEASURED_TICK_COUNT: u64 = 2 * TICKS_PER_QUERY;
+/// A query is answered at this tick after its arrival. The first tick of a timer observes no polls.
+const ANSWER_TICK_COUNT: u8 = 2;
 
 struct Transfer {
     length: u64,
@@ -45,25 +43,14 @@ pub(super) struct PairTransfers {
     /// The ticks since a transfer has last completed, and their number at the last cut.
     tick_count: u64,
     cut_tick_count: u64,
-    /// The ticks with a poll since this rank's last query.
-    polled_tick_count: u64,
-    /// The `polled_tick_count` before that query, until it is answered.
-    unanswered_query: Option<u64>,
+    /// Whether this rank was polling at its query, until that is answered.
+    unanswered_query: Option<bool>,
     /// The ticks since the front end has last polled, or started a transfer.
     absent_tick_count: u64,
-    stall: Stall,
-    /// The ticks with a poll or a wait since this rank's last answer.
-    active_tick_count: u64,
-    /// The rest of `MEASURED_TICK_COUNT`.
-    remaining_tick_count: u64,
-}
-
-/// The time since a transfer has last completed, or since a cut.
-#[derive(Default)]
-struct Stall {
-    served_tick_count: u64,
-    /// The part of the timeout that has passed.
-    timeout_seconds: u64,
+    /// The answers at which both ranks have polled, since a transfer has last completed or a cut.
+    answer_count: u64,
+    /// The ticks until the peer's query is answered, or 0.
+    remaining_tick_count: u8,
 }
 
 impl PairTransfers {
@@ -72,7 +59,7 @@ impl PairTransfers {
     }
 
     fn remove_transfer(&mut self, sequence: u64, is_receive: bool) -> Option<Transfer> {
-        (self.tick_count, self.cut_tick_count, self.stall) = (0, 0, Stall::default());
+        (self.tick_count, self.cut_tick_count, self.answer_count) = (0, 0, 0);
         self.pending.remove(&(sequence, is_receive))
     }
 }
@@ -143,73 +130,49 @@ impl Protocol {
         }
     }
 
-    pub(super) fn run_transfer_tick(&mut self, rank: u32, is_polling: bool, has_polled: bool) {
+    pub(super) fn run_transfer_tick(&mut self, rank: u32, is_polling: bool) {
         for sequence in std::mem::take(&mut self.get_native_pair(rank).transfers.unconfirmed_sequences) {
             if self.get_native_pair(rank).transfers.pending.contains_key(&(sequence, true)) {
                 self.push_channel_control(rank, ChannelControl::RequestConfirmation { sequence });
             }
         }
-        // The peer still waits for its native receive while the fragments that replace it are queued.
-        let is_waiting = self.channel.load.is_waiting && !self.get_peer(rank).outbox.has_queued_fragments();
         let timer = &mut self.get_native_pair(rank).transfers;
         timer.absent_tick_count = if is_polling { 0 } else { timer.absent_tick_count + 1 };
-        timer.polled_tick_count += u64::from(has_polled);
-        timer.active_tick_count += u64::from(has_polled || is_waiting);
+        let is_answer_due = timer.remaining_tick_count == 1;
         timer.remaining_tick_count = timer.remaining_tick_count.saturating_sub(1);
         timer.tick_count += u64::from(!timer.pending.is_empty());
         if !timer.pending.is_empty() && timer.tick_count.is_multiple_of(TICKS_PER_QUERY) {
-            let polled_tick_count = std::mem::take(&mut timer.polled_tick_count);
             if timer.unanswered_query.is_some() {
-                (timer.cut_tick_count, timer.stall) = (timer.tick_count, Stall::default());
+                (timer.cut_tick_count, timer.answer_count) = (timer.tick_count, 0);
             } else {
-                timer.unanswered_query = Some(polled_tick_count);
+                timer.unanswered_query = Some(is_polling);
                 self.push_channel_control(rank, ChannelControl::TransferQuery);
             }
+        }
+        if is_answer_due {
+            let byte_count = self.count_awaited_bytes();
+            self.push_channel_control(rank, ChannelControl::TransferAnswer { is_polling, byte_count });
         }
     }
 
     pub(super) fn handle_transfer_query(&mut self, source: u32) {
-        let byte_count = self.count_preceding_bytes();
-        let timer = &mut self.get_native_pair(source).transfers;
-        timer.remaining_tick_count = MEASURED_TICK_COUNT;
-        let active_tick_count = std::mem::take(&mut timer.active_tick_count);
-        self.push_channel_control(source, ChannelControl::TransferAnswer { active_tick_count, byte_count });
+        self.get_native_pair(source).transfers.remaining_tick_count = ANSWER_TICK_COUNT;
         self.watch_native_pair(source);
     }
 
     /// The peer's own transfers have `byte_count` bytes, and may delay those with this rank.
-    pub(super) fn handle_transfer_answer(&mut self, source: u32, active_tick_count: u64, byte_count: u64) {
-        let byte_count = self.count_preceding_bytes().saturating_add(byte_count);
-        let required_tick_count = MARGIN_TICK_COUNT + byte_count / (MIN_RATE / TICKS_PER_QUERY);
-        let (timeout, is_awaited) = (self.get_failure_timeout(), self.iter_awaited_lengths(source).next().is_some());
+    pub(super) fn handle_transfer_answer(&mut self, source: u32, is_polling: bool, byte_count: u64) {
+        let transfer_time = Duration::from_secs(self.count_awaited_bytes().saturating_add(byte_count) / MIN_RATE);
+        let timeout = self.get_failure_timeout().saturating_add(TIMEOUT_MARGIN + transfer_time);
+        let is_awaited = self.iter_awaited_lengths(source).next().is_some();
         let timer = &mut self.get_native_pair(source).transfers;
-        let served_tick_count = timer.unanswered_query.take().unwrap_or(0).min(active_tick_count).min(TICKS_PER_QUERY);
-        let stall = &mut timer.stall;
-        stall.served_tick_count = if is_awaited { stall.served_tick_count + served_tick_count } else { 0 };
-        let is_overdue = stall.served_tick_count > required_tick_count;
-        stall.timeout_seconds = if is_overdue { stall.timeout_seconds + u64::from(served_tick_count > 0) } else { 0 };
+        let have_both_polled = timer.unanswered_query.take() == Some(true) && is_polling;
+        timer.answer_count = if is_awaited { timer.answer_count + u64::from(have_both_polled) } else { 0 };
         // The library's timer has doubled since the stall began, also across gaps between cuts. A tick can be late.
         let backoff_seconds = (2 * timer.cut_tick_count / TICKS_PER_QUERY).min(MAX_BACKOFF_SECONDS);
-        if Duration::from_secs(stall.timeout_seconds.saturating_sub(backoff_seconds)) > timeout {
-            self.exclude_rank(source);
+        if Duration::from_secs(timer.answer_count.saturating_sub(backoff_seconds)) > timeout {
+            self.add_notice(Notice { ranks: source..source + 1, observer: Some(self.rank) });
         }
-    }
-
-    pub(crate) fn set_native_load(&mut self, load: NativeLoad) {
-        self.channel.load = load;
-    }
-
-    pub(crate) fn exclude_own_rank(&mut self) {
-        self.exclude_rank(self.rank);
-    }
-
-    fn exclude_rank(&mut self, rank: u32) {
-        self.add_notice(Notice { ranks: rank..rank + 1, observer: Some(self.rank) });
-    }
-
-    /// Returns the bytes of this rank that the library may move before those of any one direct transfer.
-    fn count_preceding_bytes(&self) -> u64 {
-        self.count_awaited_bytes().saturating_add(self.channel.load.byte_count)
     }
 
     fn count_awaited_bytes(&self) -> u64 {

@@ -92,8 +92,6 @@ impl Fallback {
 struct Sample {
     tick: u64,
     is_polling: bool,
-    /// Whether it has polled at least once.
-    has_polled: bool,
     activity: Activity,
     has_sends: bool,
 }
@@ -120,11 +118,10 @@ impl Protocol {
             let (poll_count, activity) = sample_front_end();
             let last_poll_count = std::mem::replace(&mut self.channel.fallback.native_poll_count, poll_count);
             let is_polling = self.channel.fallback.deadline.is_some() && poll_count >= last_poll_count + MIN_POLL_COUNT;
-            let has_polled = poll_count != last_poll_count;
             let activity = self.channel.fallback.resolve_activity(activity);
             let has_sends = self.channel.fallback.watched_ranks.iter().any(|rank| self.has_sends(*rank));
             self.inbox.tick += 1;
-            self.run_tick(Sample { tick: self.inbox.tick, is_polling, has_polled, activity, has_sends });
+            self.run_tick(Sample { tick: self.inbox.tick, is_polling, activity, has_sends });
         }
         self.channel.fallback.deadline = is_needed.then(|| now + TICK_INTERVAL);
         self.channel.fallback.deadline
@@ -152,8 +149,8 @@ impl Protocol {
             }
             ChannelControl::Confirmation { sequence } => self.handle_confirmation((source, sequence)),
             ChannelControl::TransferQuery => self.handle_transfer_query(source),
-            ChannelControl::TransferAnswer { active_tick_count, byte_count } => {
-                self.handle_transfer_answer(source, active_tick_count, byte_count)
+            ChannelControl::TransferAnswer { is_polling, byte_count } => {
+                self.handle_transfer_answer(source, is_polling, byte_count)
             }
             ChannelControl::Pairing(control) => self.handle_pairing_control(source, control),
             ChannelControl::Resume => {
@@ -231,7 +228,7 @@ impl Protocol {
     fn run_pair_tick(&mut self, rank: u32, sample: Sample) -> bool {
         let Some(peer) = self.peers.get(&rank).filter(|peer| peer.native_pair.is_some()) else { return false };
         let (need, has_queued_sends) = (self.compute_need(rank, peer, sample), peer.outbox.has_queued_sends());
-        self.run_transfer_tick(rank, sample.is_polling, sample.has_polled);
+        self.run_transfer_tick(rank, sample.is_polling);
         let pair = self.get_native_pair(rank);
         let notice = pair.output.poll_notice(|| need);
         let end_index = pair.input.get_next_index();

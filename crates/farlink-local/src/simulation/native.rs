@@ -22,8 +22,6 @@ pub(super) struct NativeScenario {
     pub max_delay: u64,
     /// Whether no direct transfer completes.
     pub loses_payloads: bool,
-    /// The `NativeLoad::byte_count` of each rank.
-    pub own_byte_counts: Vec<u64>,
 }
 
 impl NativeScenario {
@@ -36,12 +34,7 @@ impl NativeScenario {
             let others = Vec::from_iter((0..random.random_range(0..6)).map(|_| *activities.choose(random).unwrap()));
             others.into_iter().chain([None]).map(|activity| (random.random_range(1..=max_duration), activity)).collect()
         };
-        Self {
-            phases: (0..rank_count).map(&mut create_phases).collect(),
-            max_delay,
-            loses_payloads: false,
-            own_byte_counts: vec![0; rank_count],
-        }
+        Self { phases: (0..rank_count).map(&mut create_phases).collect(), max_delay, loses_payloads: false }
     }
 
     /// Returns the end of the phase of `rank` at `now`, and its activity.

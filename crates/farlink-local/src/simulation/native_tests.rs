@@ -50,7 +50,7 @@ fn create_pair_scenario(phases: [&[Phase]; 2], messages: &[Message], loses_paylo
         hosts: vec![0, 1],
         messages: [&greetings, messages].concat(),
         finalize_times: vec![5000; 2],
-        native: Some(NativeScenario { phases, max_delay: 1, loses_payloads, own_byte_counts: vec![0; 2] }),
+        native: Some(NativeScenario { phases, max_delay: 1, loses_payloads }),
         ..Scenario::default()
     }
 }
@@ -125,50 +125,6 @@ fn lost_direct_payload_fails_both_ranks_but_not_while_one_computes() {
             assert!(matches!(error_times[..], [time] if expected_times.contains(&time)), "{error_times:?}");
         }
     }
-}
-
-/// Returns the time at which `rank` gets the error of a lost direct payload from rank 0.
-fn find_loss_time(phases: [&[Phase]; 2], own_byte_counts: [u64; 2], rank: usize) -> u64 {
-    let mut scenario = create_pair_scenario(phases, &[create_message(0, 40_000, 300, 100)], true);
-    scenario.native.as_mut().unwrap().own_byte_counts = own_byte_counts.into();
-    let (program, _) = &run_scenario(&scenario)[rank];
-    let mut outcomes = program.operations.iter().map(|operation| operation.outcome.as_ref().unwrap());
-    outcomes.find(|outcome| outcome.1.is_err()).expect("an operation fails").0
-}
-
-#[test]
-fn lost_direct_payload_fails_a_rank_whose_peer_waits_natively() {
-    let waiting = [(200, None), (30_000, Some(Activity::Blocked)), POLLING];
-    for (phases, rank) in [([&waiting[..], &[POLLING]], 1), ([&[POLLING], &waiting[..]], 0)] {
-        let error_time = find_loss_time(phases, [0; 2], rank);
-        assert!((6000..10_000).contains(&error_time), "rank {rank} at {error_time} ms");
-    }
-    // Without a poll, neither rank can know whether its transfer has completed.
-    let error_time = find_loss_time([&waiting; 2], [0; 2], 1);
-    assert!((36_000..40_000).contains(&error_time), "{error_time} ms");
-}
-
-#[test]
-fn native_transfers_of_either_rank_postpone_the_timeout_of_a_direct_transfer() {
-    for own_byte_counts in [[20 << 20, 0], [0, 20 << 20]] {
-        let error_time = find_loss_time([&[POLLING]; 2], own_byte_counts, 1);
-        assert!((26_000..30_000).contains(&error_time), "{own_byte_counts:?}: {error_time} ms");
-    }
-}
-
-/// The library may need many polls for one transfer.
-#[test]
-fn rare_polls_postpone_the_timeout_of_a_direct_transfer() {
-    let phases = [vec![(200, None)], [(2, None), (18, Some(Activity::Computing))].repeat(3000), vec![POLLING]].concat();
-    let error_time = find_loss_time([&[POLLING], &phases], [0; 2], 0);
-    assert!((15_000..40_000).contains(&error_time), "{error_time} ms");
-}
-
-/// The peer may be in a loop of native polls that waits for this rank, so the receive should fail as beside a blocking call.
-#[test]
-fn known_issue_lost_direct_payload_has_no_timeout_while_the_peer_only_polls_natively() {
-    let calling = [(200, None), (30_000, Some(Activity::Calling)), POLLING];
-    assert!(find_loss_time([&calling, &[POLLING]], [0; 2], 1) > 30_000);
 }
 
 #[test]

@@ -13,7 +13,7 @@ use super::processor::{ATTEMPT_COST, HANDSHAKE_COST, Load, Processors, RECORD_CO
 use super::program::Program;
 use super::scenario::{ERROR_MARGIN, Effect, Scenario};
 use super::wide_area::find_relayed_error;
-use crate::native::{Activity, NativeEvent, NativeLoad, PairingStep};
+use crate::native::{Activity, NativeEvent, PairingStep};
 use crate::protocol::Protocol;
 use crate::record::{Record, decode_record};
 
@@ -215,8 +215,6 @@ impl<'a> Site<'a> {
             self.report_input_times(rank);
             let Rank { protocol, native_poll_count, .. } = &mut self.ranks[rank];
             *native_poll_count += 100 * u64::from(activity.is_none());
-            let byte_count = self.scenario.native.as_ref().map_or(0, |native| native.own_byte_counts[rank]);
-            protocol.set_native_load(NativeLoad { is_waiting: activity == Some(Activity::Blocked), byte_count });
             let tick_time = protocol.run_fallback_timer(clock, || (*native_poll_count, activity.unwrap_or_default()));
             delay =
                 (tick_time.into_iter().fold(protocol.handle_timeout(clock), Instant::min) - clock).as_millis() as u64;

@@ -99,10 +99,6 @@ pub fn record_request_wait() {
     }
 }
 
-pub fn get_max_byte_count() -> u64 {
-    MAX_BYTE_COUNT.load(Relaxed)
-}
-
 pub(super) fn get_max_transfer_time() -> Duration {
-    Duration::from_secs(get_max_byte_count() / MIN_RATE).min(MAX_TRANSFER_TIME)
+    Duration::from_secs(MAX_BYTE_COUNT.load(Relaxed) / MIN_RATE).min(MAX_TRANSFER_TIME)
 }

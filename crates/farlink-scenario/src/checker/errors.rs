@@ -122,7 +122,8 @@ impl Checker<'_> {
             // No relay has confirmed the rank's commit.
             FailureCause::Rank(rank) if rank == record.rank => {
                 let mut peers = outages.iter_representatives().filter(|peer| *peer != rank);
-                peers.any(|peer| outages.get_pair(rank, peer).first_justified_error < time)
+                time - record.begin >= self.scenario.failure_timeout
+                    && peers.any(|peer| outages.get_pair(rank, peer).first_justified_error < time)
             }
             FailureCause::Rank(peer) => {
                 peer == first_rank && outages.get_pair(record.rank, peer).first_justified_error < time

@@ -154,7 +154,7 @@ static void drop_library_segments(int max_length) {
 }
 
 /* Rank 1 loses a message of rank 0. A delay of either can make fragments replace the direct transfer, so this repeats until
- * the job fails. After 0.1 s, rank 1 polls every 5 ms in the style "rare_polls", and rank 0 waits natively in the style "native_wait". */
+ * the job fails. Rank 0 waits natively in the style "native_wait". */
 static void lose_direct_transfer(const char *style) {
     char *bytes = create_buffer(LENGTHS[2], 1);
     MPI_Request request;
@@ -164,7 +164,6 @@ static void lose_direct_transfer(const char *style) {
             MPI_Irecv(bytes, LENGTHS[2], MPI_BYTE, 0, 1, MPI_COMM_WORLD, &request);
             MPI_Send(NULL, 0, MPI_BYTE, 0, 1, MPI_COMM_WORLD);
             for (double end_time = MPI_Wtime() + 0.1; !flag && MPI_Wtime() < end_time;) MPI_Test(&request, &flag, MPI_STATUS_IGNORE);
-            while (!strcmp(style, "rare_polls") && (MPI_Test(&request, &flag, MPI_STATUS_IGNORE), !flag)) usleep(5000);
             MPI_Wait(&request, MPI_STATUS_IGNORE);
             drop_library_segments(1 << 30);
         } else {
@@ -178,9 +177,9 @@ static void lose_direct_transfer(const char *style) {
     MPI_Barrier(MPI_COMM_WORLD);
 }
 
-/* A direct transfer queues behind a native message that takes 14 s. */
+/* A direct transfer queues behind a native message that takes 28 s. */
 static void send_beside_slow_native_message(void) {
-    int length = 140 << 20, rate = 10 << 20;
+    int length = 140 << 20, rate = 5 << 20;
     char *long_bytes = calloc(length, 1), *bytes = create_buffer(LENGTHS[3], rank == 0);
     MPI_Request requests[2];
     set_library_option(SO_MAX_PACING_RATE, &rate, sizeof rate);

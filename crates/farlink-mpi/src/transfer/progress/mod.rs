@@ -1,6 +1,5 @@
 //! The loop in which a thread of the program waits, and the progress that only such threads can make.
 
-mod channel_monitor;
 pub mod native_channel;
 mod native_library;
 mod packet_transport;

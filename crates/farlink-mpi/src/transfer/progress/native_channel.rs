@@ -6,7 +6,6 @@
 
 use std::collections::VecDeque;
 use std::sync::OnceLock;
-use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::{Duration, Instant};
 
 use farlink_local::{
@@ -41,8 +40,6 @@ const PAIRING_TIMEOUT: Duration = Duration::from_secs(1);
 const CLOSE_TIMEOUT: Duration = Duration::from_secs(5);
 
 static CHANNEL: OnceLock<Mutex<Option<Channel>>> = OnceLock::new();
-/// The calls of `try_with_channel` that have got the channel.
-static ENTRY_COUNT: AtomicU64 = AtomicU64::new(0);
 
 struct Channel {
     local: &'static LocalEndpoint,
@@ -165,20 +162,7 @@ impl Channel {
 /// Runs `action`, unless the channel is closed, or another thread or an outer call uses it.
 #[inline]
 fn try_with_channel<T>(action: impl FnOnce(&mut Channel) -> T) -> Option<T> {
-    let mut channel = CHANNEL.get()?.try_lock()?;
-    ENTRY_COUNT.store(ENTRY_COUNT.load(Ordering::Relaxed) + 1, Ordering::Relaxed);
-    channel.as_mut().map(action)
-}
-
-/// Returns a number that changes with each use of the channel, and whether a thread is in one.
-pub(super) fn sample_channel_use() -> (u64, bool) {
-    (ENTRY_COUNT.load(Ordering::Relaxed), CHANNEL.get().is_some_and(Mutex::is_locked))
-}
-
-/// Returns whether the channel's sends could crash a program whose own native sends all block. See
-/// `journal/bug-native-threaded-send.md`.
-pub fn has_unsafe_sends() -> bool {
-    get_session().has_concurrent_calls && is_open_mpi_layer(c"cm")
+    CHANNEL.get()?.try_lock()?.as_mut().map(action)
 }
 
 /// Every rank of the site must call this, or none.
@@ -196,12 +180,18 @@ pub fn open_channel(get_activity: fn() -> Activity) -> Result<()> {
     };
     channel.local.open_native_channel(get_activity);
     CHANNEL.get_or_init(|| Mutex::new(Some(channel)));
-    super::channel_monitor::start_monitor()
+    Ok(())
 }
 
 #[inline]
 pub fn has_channel() -> bool {
     CHANNEL.get().is_some()
+}
+
+/// Returns whether the channel's sends could crash a program whose own native sends all block. See
+/// `journal/bug-native-threaded-send.md`.
+pub fn has_unsafe_sends() -> bool {
+    get_session().has_concurrent_calls && is_open_mpi_layer(c"cm")
 }
 
 /// Starts the operations that the endpoint has queued. Call it after posting, and before returning to the program.
@@ -288,7 +278,6 @@ pub fn is_buffer_lent(address: usize) -> bool {
 /// Completes every native operation of the channel, once the site has settled. They stay pending if the site has lost a rank,
 /// or after `CLOSE_TIMEOUT`.
 pub fn close_channel() {
-    super::channel_monitor::stop_monitor();
     // It stays allocated for the sake of pending operations.
     let Some(channel) =
         CHANNEL.get().and_then(|channel| channel.lock().take()).map(|channel| Box::leak(Box::new(channel)))
