@@ -19,3 +19,5 @@ A floating address that the gateway gets later works with the wildcard too. If t
 The source address of a connected UDP socket was the first idea, and was dropped: for a secondary address it is the primary one.
 
 **Open.** With one port number, NAT forwards to the very socket on which ranks connect, and a connection gets its network from its listener. No fix was tried.
+
+**Cost.** An independent, model-run test ran two relays with floating addresses and one port on one such gateway. The first takes the wildcard while its address is not assigned, and the second then cannot start. They need `wan_listen`, which is an upgrade step.

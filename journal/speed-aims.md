@@ -71,3 +71,17 @@ The exchange is no faster. The latest phases are [those of `76d0ae7f`](where-the
 | `40-gbps`: 1.10 | 1.29–1.44 | No | The processors: [3.32 s/GB](cost-of-each-byte.md#a-later-look-on-zen-5-and-zen-3), where the aim allows 3.1 |
 | A queue of 5 ms: 1.05 | First 1.08–1.19, later 1.01–1.02 | Except in the first exchange | [The warm-up ends with an overflow](short-and-shared-queues.md#result), and the last 10% take over a second. Without BBR, every exchange misses it |
 | The first exchange beside flows that fill the queue: 2.5 | 1.39, 2.29, 3.25 | In two of three runs | [A queue that comes and goes](short-and-shared-queues.md#result) looks like the site's own, so the measurement of the capacity can start 9 s late |
+
+## Through MPI
+
+Commits 9f049e24 and 3e4a349b ran alternately three times. The hypervisor withheld up to 22% of the processors in two pairs, so this is the third.
+
+| Case | Time ÷ floor | Control p99 in ms |
+| --- | --- | --- |
+| `coupled`, control messages of up to 8 KiB | 1.02–1.04, then 1.01–1.02 | 85, then 36 |
+| `480-ranks`, the same | 1.06–1.65, then 1.03–1.05 | 719, then 65 |
+| `small-fields` | 1.05–1.06, then 1.05–1.09 | 269, then 301 |
+| `kilometer` | 2.37–2.39, then 2.50 | 515, then 103 |
+| `loss` | **1.11–1.13, then 1.26–1.30**; 1.19–1.22 in another quiet run | 45, then 42 |
+
+The regression of `loss` is not traced.

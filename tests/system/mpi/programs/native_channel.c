@@ -177,22 +177,29 @@ static void lose_direct_transfer(const char *style) {
     MPI_Barrier(MPI_COMM_WORLD);
 }
 
-/* A direct transfer queues behind a native message that takes 28 s. */
+/* A direct transfer queues behind a native message that takes 28 s. A delay can make fragments replace that transfer, so this
+ * repeats until the job fails. */
 static void send_beside_slow_native_message(void) {
-    int length = 140 << 20, rate = 5 << 20;
+    int length = 140 << 20, slow_rate = 5 << 20, unlimited_rate = -1;
     char *long_bytes = calloc(length, 1), *bytes = create_buffer(LENGTHS[3], rank == 0);
     MPI_Request requests[2];
-    set_library_option(SO_MAX_PACING_RATE, &rate, sizeof rate);
-    run_ping_pong(LENGTHS[0]);
-    if (rank == 0) {
-        MPI_Isend(bytes, LENGTHS[3], MPI_BYTE, 1, 0, MPI_COMM_WORLD, &requests[0]);
-        MPI_Isend(long_bytes, length, MPI_BYTE, 1, 0, site, &requests[1]);
-    } else {
-        MPI_Irecv(long_bytes, length, MPI_BYTE, 0, 0, site, &requests[1]);
-        MPI_Irecv(bytes, LENGTHS[3], MPI_BYTE, 0, 0, MPI_COMM_WORLD, &requests[0]);
+    for (;;) {
+        /* After a few messages, a pair that has moved to TCP uses the channel again. */
+        run_ping_pong(LENGTHS[0]);
+        set_library_option(SO_MAX_PACING_RATE, &slow_rate, sizeof slow_rate);
+        if (rank == 0) {
+            MPI_Isend(bytes, LENGTHS[3], MPI_BYTE, 1, 0, MPI_COMM_WORLD, &requests[0]);
+            MPI_Isend(long_bytes, length, MPI_BYTE, 1, 0, site, &requests[1]);
+            MPI_Recv(NULL, 0, MPI_BYTE, 1, 1, MPI_COMM_WORLD, MPI_STATUS_IGNORE);
+        } else {
+            MPI_Irecv(long_bytes, length, MPI_BYTE, 0, 0, site, &requests[1]);
+            MPI_Irecv(bytes, LENGTHS[3], MPI_BYTE, 0, 0, MPI_COMM_WORLD, &requests[0]);
+            MPI_Wait(&requests[0], MPI_STATUS_IGNORE);
+            MPI_Send(NULL, 0, MPI_BYTE, 0, 1, MPI_COMM_WORLD);
+        }
+        set_library_option(SO_MAX_PACING_RATE, &unlimited_rate, sizeof unlimited_rate);
+        MPI_Waitall(2, requests, MPI_STATUSES_IGNORE);
     }
-    MPI_Waitall(2, requests, MPI_STATUSES_IGNORE);
-    free_buffer(bytes, LENGTHS[3], 1);
 }
 
 static int block_forever(void) {
