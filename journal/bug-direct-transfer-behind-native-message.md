@@ -6,7 +6,9 @@
 
 **Cause.** The direct transfer starts one round trip later, so it queued behind the native message on the library's connection. Its [timeout](bug-native-library-stalls.md) allowed only for the bytes of other direct transfers.
 
-**Fix.** One rule replaces that timer's, for this bug and [its opposite](bug-direct-transfer-without-timeout.md). It separates two questions:
+## The first attempt
+
+One rule replaces that timer's, for this bug and [its opposite](bug-direct-transfer-without-timeout.md). It separates two questions:
 
 1. Has the library had the calls for everything that may precede the transfer? That takes 3 s and a second for each MiB, counted in ticks of 2 ms in which the ranks have advanced it.
    The bytes now include each rank's [bound of its native transfers](native-transfer-time.md).
@@ -27,4 +29,30 @@ The fix above, commit 27534d7d, is undone, with its tests. An independent, model
 
 **Wrong guess:** that Farlink can bound what the library has queued.
 
-A false failure without a fault is worse than a hang that a native run has too. The expected-failure test is `known_issue_direct_transfer_behind_a_slow_native_message_ends_the_job`.
+A false failure without a fault is worse than a hang that a native run has too.
+
+## The fix
+
+Farlink measures what the library delivers, instead of estimating what it has queued. Both changes can only postpone the timeout, so no job that passed can fail.
+
+- The timeout is `failure_timeout`. `rank_timeout` is about a silent rank, and here both ranks answer each second.
+- At a query or an answer, a rank that polls sums `tcpi_bytes_acked` and `tcpi_bytes_received` of its process's TCP sockets, except Farlink's own. If the sum of both ranks has grown by 64 KiB, the timeout restarts.
+  That covers messages of any length, one-sided transfers, collectives and other threads alike.
+
+Three limits keep the error of a lost transfer from becoming a hang:
+
+| Traffic that proves nothing | Limit |
+| --- | --- |
+| A launcher's heartbeats | The 64 KiB |
+| That with other ranks, beside a black hole or a cut | Nothing restarts the timeout while a socket has had three retransmission timeouts in a row |
+| The same after a reset, which leaves no stalled socket | Restarts end after an hour |
+
+Two other rules were rejected without being built. Farlink's own connection cannot give evidence of the fault, because a reset or a filter can affect only the library's.
+Counting only the sockets between the two ranks would miss a library whose peers share one queue.
+
+**Cost.** With `rank_timeout`, a lost transfer is reported after `failure_timeout`. While a transfer has been pending for a second and its rank polls, the progress thread reads all descriptors up to four times a second, under the path's lock. Other transfers do no more work.
+
+**Still open.** A library on InfiniBand or a similar network has no sockets, so a backlog of over `failure_timeout` still ends the job: `known_issue_direct_transfer_behind_traffic_without_tcp_sockets_fails_its_pair`. With the default of 10 minutes, that is 750 GB at 10 Gbps.
+
+**Tests.** `native_channel::direct_transfer_waits_behind_a_slow_native_message` paces the library's sockets, and fails without the fix, unless the ranks have too little processor time to count as polling. `timeout_of_a_direct_transfer_starts_when_the_other_traffic_of_its_library_ends` and
+`rank_timeout_does_not_apply_to_a_direct_transfer` simulate the times. `other_traffic_does_not_hide_a_stalled_socket_of_the_library` covers the second limit.

@@ -27,4 +27,4 @@ The fix above, commit 27534d7d, is undone, with its tests. An independent, model
 - Counting rare polls [ended healthy jobs](bug-direct-transfer-behind-native-message.md#undone).
 - The sizes of requests that `MPI_Test` had completed added up without a limit, so a lost transfer gave no error in 120 s (2 of 2).
 
-A false failure without a fault is worse than a hang that a native run has too. The expected-failure test is `known_issue_lost_direct_transfer_hangs_the_job_while_its_sender_waits_natively`.
+A false failure without a fault is worse than a hang that a native run has too. The expected-failure tests are `known_issue_lost_direct_transfer_hangs_the_job_while_its_sender_waits_natively` and `…_while_its_receiver_polls_rarely`.

@@ -16,7 +16,7 @@ whenever its receiver polled, so each message waited for TCP to take over again,
 - The first version of that timeout ended a healthy job, as an independent, model-run test showed: across six cuts of 4.1 s, the library's retransmission timer had doubled to 26 s.
   A late answer now restarts the count, and adds twice the age of the stall, up to TCP's 120 s. `direct_transfer_outlasts_the_backoff_of_its_library_after_repeated_cuts` simulates that.
 
-That rule [fired too early](bug-direct-transfer-behind-native-message.md) in one case and [never](bug-direct-transfer-without-timeout.md) in another, and has been replaced.
+That rule [fired too early](bug-direct-transfer-behind-native-message.md) in one case and [never](bug-direct-transfer-without-timeout.md) in another. It now also considers the traffic on the library's sockets.
 
 **Limit.** A black hole that begins while a pair uses direct transfers ends the job, where a native run would hang.
 

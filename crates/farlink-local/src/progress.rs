@@ -144,7 +144,7 @@ impl ProgressThread {
         }
         state.check_sockets(now).into_iter().for_each(|peer| self.connector.start_size_test(peer));
         let sample_front_end = || (self.core.native_poll_count.load(Ordering::Relaxed), (state.get_activity)());
-        let tick_time = state.protocol.run_fallback_timer(now, sample_front_end);
+        let tick_time = state.protocol.run_fallback_timer(now, sample_front_end, crate::socket::count_library_bytes);
         retry_time.into_iter().chain(tick_time).fold(state.protocol.handle_timeout(now), Instant::min)
     }
 

@@ -205,10 +205,12 @@ pub(crate) enum ChannelControl {
     },
     /// A second has passed in which no direct transfer of the pair has completed.
     TransferQuery,
-    /// The sender's direct transfers with all ranks have `byte_count` bytes.
+    /// The sender's direct transfers with all ranks have `byte_count` bytes. `library_byte_count` is its last
+    /// result of `count_library_bytes`.
     TransferAnswer {
         is_polling: bool,
         byte_count: u64,
+        library_byte_count: Option<u64>,
     },
 }
 

@@ -4,19 +4,21 @@
 //! backs off, and at the latest after about 2 s of silence. That is no failure: the [stream](super::stream) continues on
 //! a new socket.
 
-use std::io;
 use std::net::{Shutdown, SocketAddr};
 use std::ops::Deref;
-use std::os::fd::AsRawFd;
+use std::os::fd::{AsRawFd, RawFd};
 use std::time::{Duration, Instant};
+use std::{fs, io};
 
-use farlink_net::UninheritedSocket;
+use farlink_net::{UninheritedSocket, is_uninherited_socket};
 use socket2::{SockAddr, Socket, TcpKeepalive};
 
 /// The least interval that the kernel accepts.
 const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(1);
 /// The time for which a SYN or data may stay unacknowledged. Retransmissions within it are at most 1 s apart.
 const USER_TIMEOUT: Duration = Duration::from_millis(1500);
+/// So many consecutive retransmission timeouts take at least 1.4 s.
+const STALLED_RETRANSMISSION_COUNT: u8 = 3;
 
 /// A socket whose drop ends the connection, also if a child of the application still has the descriptor.
 pub(crate) struct PeerSocket(pub UninheritedSocket<Socket>);
@@ -106,6 +108,25 @@ pub(crate) fn has_received_reset(socket: &Socket) -> bool {
     read_tcp_info(socket).is_none_or(|info| info[SEGS_IN_INDEX] > 0)
 }
 
+/// Returns the bytes that the process's other TCP sockets, which include a native library's, have delivered in both
+/// directions. Returns `None` if one of them is stalled, or if they cannot be listed.
+pub(crate) fn count_library_bytes() -> Option<u64> {
+    let entries = fs::read_dir("/proc/self/fd").ok()?;
+    let descriptors = entries.filter_map(|entry| entry.ok()?.file_name().to_str()?.parse().ok());
+    count_foreign_bytes(descriptors)
+}
+
+fn count_foreign_bytes(descriptors: impl Iterator<Item = RawFd>) -> Option<u64> {
+    let count_bytes = |info: TcpInfo| {
+        let [_state, _congestion_state, retransmission_count, _keepalive_count] = info[0].to_ne_bytes();
+        let read_count = |index: usize| -> u64 { zerocopy::transmute!([info[index], info[index + 1]]) };
+        (retransmission_count < STALLED_RETRANSMISSION_COUNT)
+            .then(|| read_count(BYTES_ACKED_INDEX) + read_count(BYTES_RECEIVED_INDEX))
+    };
+    let foreign_descriptors = descriptors.filter(|descriptor| !is_uninherited_socket(*descriptor));
+    foreign_descriptors.filter_map(|descriptor| read_tcp_info(&descriptor)).map(count_bytes).sum()
+}
+
 /// The start of `struct tcp_info` in `linux/tcp.h`, as of Linux 4.6. The C library's definition lacks `tcpi_segs_in`.
 type TcpInfo = [u32; MIN_RTT_INDEX + 1];
 const RTO_INDEX: usize = 2;
@@ -114,15 +135,38 @@ const LAST_DATA_RECV_INDEX: usize = 13;
 const LAST_ACK_RECV_INDEX: usize = 14;
 const RTT_INDEX: usize = 17;
 const TOTAL_RETRANS_INDEX: usize = 25;
+const BYTES_ACKED_INDEX: usize = 30;
+const BYTES_RECEIVED_INDEX: usize = 32;
 const SEGS_IN_INDEX: usize = 35;
 const MIN_RTT_INDEX: usize = 37;
 
 #[allow(unsafe_code)]
-fn read_tcp_info(socket: &Socket) -> Option<TcpInfo> {
+fn read_tcp_info(socket: &impl AsRawFd) -> Option<TcpInfo> {
     let (mut info, mut size) = ([0u32; MIN_RTT_INDEX + 1], size_of::<TcpInfo>() as libc::socklen_t);
-    // SAFETY: the kernel writes at most `size` bytes to `info`, for which any value is valid.
+    // SAFETY: the kernel writes at most `size` bytes to `info`, for which any value is valid. Reading an option changes no descriptor.
     let result = unsafe {
         libc::getsockopt(socket.as_raw_fd(), libc::IPPROTO_TCP, libc::TCP_INFO, (&raw mut info).cast(), &mut size)
     };
     (result == 0 && size as usize > SEGS_IN_INDEX * size_of::<u32>()).then_some(info)
+}
+
+#[cfg(test)]
+mod tests {
+    use std::io::{Read, Write};
+    use std::net::{TcpListener, TcpStream};
+
+    use super::*;
+
+    #[test]
+    fn only_foreign_tcp_sockets_count_as_traffic_of_the_library() {
+        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+        let mut sender = TcpStream::connect(listener.local_addr().unwrap()).unwrap();
+        let (mut receiver, file) = (listener.accept().unwrap().0, fs::File::open("/dev/null").unwrap());
+        sender.write_all(&[0; 1000]).unwrap();
+        receiver.read_exact(&mut [0; 1000]).unwrap();
+        let descriptors = [file.as_raw_fd(), listener.as_raw_fd(), receiver.as_raw_fd()];
+        assert_eq!(count_foreign_bytes(descriptors.into_iter()), Some(1000));
+        let _own_socket = UninheritedSocket::from(receiver);
+        assert_eq!(count_foreign_bytes(descriptors.into_iter()), Some(0));
+    }
 }

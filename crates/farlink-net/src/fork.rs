@@ -27,6 +27,12 @@ fn find_bit(descriptor: RawFd) -> Option<(usize, u64)> {
     (index < DESCRIPTOR_LIMIT).then_some((index / WORD_BITS, 1 << (index % WORD_BITS)))
 }
 
+/// Returns whether `descriptor` belongs to an [`UninheritedSocket`], as each of Farlink's TCP connections in a rank does.
+pub fn is_uninherited_socket(descriptor: RawFd) -> bool {
+    find_bit(descriptor)
+        .is_some_and(|(word_index, mask)| DESCRIPTOR_BITS[word_index].load(Ordering::SeqCst) & mask != 0)
+}
+
 impl<S: AsRawFd> From<S> for UninheritedSocket<S> {
     fn from(socket: S) -> Self {
         static REGISTRATION: Once = Once::new();

@@ -56,7 +56,7 @@ pub use credentials::Credentials;
 pub use descriptors::raise_descriptor_limit;
 pub use driver::{Driver, DriverOptions};
 use error::ConnectionError;
-pub use fork::UninheritedSocket;
+pub use fork::{UninheritedSocket, is_uninherited_socket};
 pub use operator::OperatorClient;
 pub use sealed::{get_piped_bytes, get_spliced_bytes};
 pub use shared::read_clock;

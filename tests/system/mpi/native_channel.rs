@@ -237,6 +237,11 @@ fn direct_transfer_that_the_library_never_completes_fails_the_job() {
     expect_unreachable_rank(&["lose", "blocking"]);
 }
 
+#[test]
+fn other_traffic_does_not_hide_a_stalled_socket_of_the_library() {
+    expect_unreachable_rank(&["lose", "other_traffic"]);
+}
+
 /// Checks that the job has neither failed nor finished after six times its `failure_timeout`.
 #[track_caller]
 fn expect_hang(arguments: &[&str]) {
@@ -255,14 +260,19 @@ fn known_issue_lost_direct_transfer_hangs_the_job_while_its_sender_waits_nativel
 
 /// The job should fail.
 #[test]
+fn known_issue_lost_direct_transfer_hangs_the_job_while_its_receiver_polls_rarely() {
+    expect_hang(&["lose", "rare_polls"]);
+}
+
+/// The job should fail.
+#[test]
 fn known_issue_native_call_of_the_channel_that_never_returns_hangs_the_job() {
     expect_hang(&["block"]);
 }
 
-/// The job should succeed, because the library delivers all the time.
 #[test]
-fn known_issue_direct_transfer_behind_a_slow_native_message_ends_the_job() {
-    expect_unreachable_rank(&["slow_native_message"]);
+fn direct_transfer_waits_behind_a_slow_native_message() {
+    create_dropping_fixture().expect_success("failure_timeout = '5s'", &["slow_native_message"]);
 }
 
 #[test]

@@ -10,6 +10,7 @@ use farlink_proto::{Envelope, Pattern, SendRequest};
 
 use super::direct_transfer::PairTransfers;
 use super::fallback::{Fallback, PairTimer};
+use super::library_traffic::TrafficSample;
 use super::pairing::{Pairing, PairingStage};
 use super::{Peer, Protocol};
 use crate::inbox::MessageKey;
@@ -61,6 +62,7 @@ pub(super) struct NativeChannel {
     pub is_open: bool,
     pub pairing: Pairing,
     pub fallback: Fallback,
+    pub traffic_sample: TrafficSample,
     pub pool: PacketPool,
     /// The peers that may have queued packets, or need an acknowledgment.
     pub ready_ranks: Vec<u32>,

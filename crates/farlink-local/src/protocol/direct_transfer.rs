@@ -5,13 +5,15 @@
 //!
 //! A transfer that never completes fails its pair. TCP cannot take over, because the library keeps the buffers. The library
 //! may need calls of both ranks, so only the time in which both poll counts: a rank asks its peer each second, and counts
-//! the answers. A late answer shows a cut, after which the count restarts.
+//! the answers. A late answer shows a cut, after which the count restarts. So it does while the library
+//! [delivers other traffic](super::library_traffic), which may precede the transfer.
 
 use std::time::Duration;
 
 use rustc_hash::FxHashMap;
 
 use super::Protocol;
+use super::library_traffic::PairTraffic;
 use crate::inbox::MessageKey;
 use crate::native::DirectTransfer;
 use crate::record::{ChannelControl, Control, Notice};
@@ -49,6 +51,7 @@ pub(super) struct PairTransfers {
     absent_tick_count: u64,
     /// The answers at which both ranks have polled, since a transfer has last completed or a cut.
     answer_count: u64,
+    traffic: PairTraffic,
     /// The ticks until the peer's query is answered, or 0.
     remaining_tick_count: u8,
 }
@@ -60,6 +63,7 @@ impl PairTransfers {
 
     fn remove_transfer(&mut self, sequence: u64, is_receive: bool) -> Option<Transfer> {
         (self.tick_count, self.cut_tick_count, self.answer_count) = (0, 0, 0);
+        self.traffic = PairTraffic::default();
         self.pending.remove(&(sequence, is_receive))
     }
 }
@@ -130,6 +134,13 @@ impl Protocol {
         }
     }
 
+    /// Returns whether the next `run_transfer_tick` for `rank` may send a query or an answer.
+    pub(super) fn is_query_or_answer_due(&self, rank: u32) -> bool {
+        self.peers.get(&rank).and_then(|peer| peer.native_pair.as_ref()).is_some_and(|pair| {
+            pair.transfers.remaining_tick_count == 1 || (pair.transfers.tick_count + 1).is_multiple_of(TICKS_PER_QUERY)
+        })
+    }
+
     pub(super) fn run_transfer_tick(&mut self, rank: u32, is_polling: bool) {
         for sequence in std::mem::take(&mut self.get_native_pair(rank).transfers.unconfirmed_sequences) {
             if self.get_native_pair(rank).transfers.pending.contains_key(&(sequence, true)) {
@@ -150,8 +161,11 @@ impl Protocol {
             }
         }
         if is_answer_due {
-            let byte_count = self.count_awaited_bytes();
-            self.push_channel_control(rank, ChannelControl::TransferAnswer { is_polling, byte_count });
+            let (byte_count, library_byte_count) = (self.count_awaited_bytes(), self.channel.traffic_sample.byte_count);
+            self.push_channel_control(
+                rank,
+                ChannelControl::TransferAnswer { is_polling, byte_count, library_byte_count },
+            );
         }
     }
 
@@ -161,13 +175,22 @@ impl Protocol {
     }
 
     /// The peer's own transfers have `byte_count` bytes, and may delay those with this rank.
-    pub(super) fn handle_transfer_answer(&mut self, source: u32, is_polling: bool, byte_count: u64) {
+    pub(super) fn handle_transfer_answer(
+        &mut self,
+        source: u32,
+        is_polling: bool,
+        byte_count: u64,
+        library_byte_count: Option<u64>,
+    ) {
         let transfer_time = Duration::from_secs(self.count_awaited_bytes().saturating_add(byte_count) / MIN_RATE);
-        let timeout = self.get_failure_timeout().saturating_add(TIMEOUT_MARGIN + transfer_time);
+        let timeout = self.direct_transfer_timeout.saturating_add(TIMEOUT_MARGIN + transfer_time);
+        let library_byte_counts = [self.channel.traffic_sample.byte_count, library_byte_count];
         let is_awaited = self.iter_awaited_lengths(source).next().is_some();
         let timer = &mut self.get_native_pair(source).transfers;
         let have_both_polled = timer.unanswered_query.take() == Some(true) && is_polling;
-        timer.answer_count = if is_awaited { timer.answer_count + u64::from(have_both_polled) } else { 0 };
+        let is_behind_traffic = have_both_polled && timer.traffic.record_answer(library_byte_counts);
+        timer.answer_count =
+            if is_awaited && !is_behind_traffic { timer.answer_count + u64::from(have_both_polled) } else { 0 };
         // The library's timer has doubled since the stall began, also across gaps between cuts. A tick can be late.
         let backoff_seconds = (2 * timer.cut_tick_count / TICKS_PER_QUERY).min(MAX_BACKOFF_SECONDS);
         if Duration::from_secs(timer.answer_count.saturating_sub(backoff_seconds)) > timeout {

@@ -109,6 +109,7 @@ impl Protocol {
         &mut self,
         now: Instant,
         sample_front_end: impl FnOnce() -> (u64, Activity),
+        count_library_bytes: impl FnOnce() -> Option<u64>,
     ) -> Option<Instant> {
         if self.channel.fallback.deadline.is_some_and(|deadline| now < deadline) {
             return self.channel.fallback.deadline;
@@ -120,6 +121,9 @@ impl Protocol {
             let is_polling = self.channel.fallback.deadline.is_some() && poll_count >= last_poll_count + MIN_POLL_COUNT;
             let activity = self.channel.fallback.resolve_activity(activity);
             let has_sends = self.channel.fallback.watched_ranks.iter().any(|rank| self.has_sends(*rank));
+            if is_polling && self.channel.fallback.watched_ranks.iter().any(|rank| self.is_query_or_answer_due(*rank)) {
+                self.channel.traffic_sample.update_sample(now, count_library_bytes);
+            }
             self.inbox.tick += 1;
             self.run_tick(Sample { tick: self.inbox.tick, is_polling, activity, has_sends });
         }
@@ -149,8 +153,8 @@ impl Protocol {
             }
             ChannelControl::Confirmation { sequence } => self.handle_confirmation((source, sequence)),
             ChannelControl::TransferQuery => self.handle_transfer_query(source),
-            ChannelControl::TransferAnswer { is_polling, byte_count } => {
-                self.handle_transfer_answer(source, is_polling, byte_count)
+            ChannelControl::TransferAnswer { is_polling, byte_count, library_byte_count } => {
+                self.handle_transfer_answer(source, is_polling, byte_count, library_byte_count)
             }
             ChannelControl::Pairing(control) => self.handle_pairing_control(source, control),
             ChannelControl::Resume => {

@@ -5,6 +5,7 @@ mod channel;
 mod direct_transfer;
 mod fallback;
 pub(crate) mod inspection;
+mod library_traffic;
 mod pairing;
 mod push_credit;
 mod site;
@@ -125,6 +126,8 @@ pub(super) struct Protocol {
     peers: FxHashMap<u32, Box<Peer>>,
     inbox: Inbox,
     channel: NativeChannel,
+    /// The job's `failure_timeout`. `rank_timeout` does not replace it, because both ranks of a direct transfer answer.
+    direct_transfer_timeout: Duration,
     budgets: Arc<MessageBudgets>,
     /// Peers that have used all their envelope credit.
     blocked_peers: BTreeSet<u32>,
@@ -189,6 +192,7 @@ impl Protocol {
             peers: FxHashMap::default(),
             inbox: Inbox::new(budgets.clone()),
             channel: NativeChannel::default(),
+            direct_transfer_timeout: job.failure_timeout,
             budgets,
             blocked_peers: BTreeSet::new(),
             probed_patterns: BTreeSet::new(),

@@ -22,6 +22,10 @@ pub(super) struct NativeScenario {
     pub max_delay: u64,
     /// Whether no direct transfer completes.
     pub loses_payloads: bool,
+    /// The additional time of a direct transfer.
+    pub payload_delay: u64,
+    /// Until this time, the library delivers 1 MB of other traffic each second.
+    pub traffic_end_time: u64,
 }
 
 impl NativeScenario {
@@ -34,7 +38,17 @@ impl NativeScenario {
             let others = Vec::from_iter((0..random.random_range(0..6)).map(|_| *activities.choose(random).unwrap()));
             others.into_iter().chain([None]).map(|activity| (random.random_range(1..=max_duration), activity)).collect()
         };
-        Self { phases: (0..rank_count).map(&mut create_phases).collect(), max_delay, loses_payloads: false }
+        Self {
+            phases: (0..rank_count).map(&mut create_phases).collect(),
+            max_delay,
+            loses_payloads: false,
+            payload_delay: 0,
+            traffic_end_time: 0,
+        }
+    }
+
+    pub(super) fn count_library_bytes(&self, now: u64) -> u64 {
+        1000 * now.min(self.traffic_end_time)
     }
 
     /// Returns the end of the phase of `rank` at `now`, and its activity.
@@ -66,6 +80,7 @@ pub(super) struct NativeLibrary {
     random: ChaCha8Rng,
     max_delay: u64,
     loses_payloads: bool,
+    payload_delay: u64,
 }
 
 impl NativeLibrary {
@@ -78,6 +93,7 @@ impl NativeLibrary {
             random: ChaCha8Rng::seed_from_u64(seed),
             max_delay: scenario.max_delay,
             loses_payloads: scenario.loses_payloads,
+            payload_delay: scenario.payload_delay,
         }
     }
 
@@ -138,8 +154,8 @@ impl NativeLibrary {
                     assert_eq!(receive.key, (rank as u32, transfer.key.1), "the tag belongs to another message");
                     let payload =
                         if transfer.length > 0 { program.read_lent_buffer(transfer.address) } else { Vec::new() };
-                    self.add_arrival(destination, Arrival::Received(receive, payload), now);
-                    self.add_arrival(rank, Arrival::Sent(transfer), now);
+                    self.add_arrival(destination, Arrival::Received(receive, payload), now + self.payload_delay);
+                    self.add_arrival(rank, Arrival::Sent(transfer), now + self.payload_delay);
                 }
             }
         }

@@ -1,9 +1,14 @@
 //! The site's promises with a native channel, and the path that its bytes take.
 
+use std::time::Duration;
+
+use farlink_config::Job;
+
 use super::checker::check_results;
 use super::native::{NativeScenario, Phase};
 use super::program::Program;
 use super::scenario::{Effect, Family, Message, Scenario};
+use super::site::Site;
 use super::{create_message, read_seeds, run_scenario};
 use crate::native::Activity;
 
@@ -50,7 +55,7 @@ fn create_pair_scenario(phases: [&[Phase]; 2], messages: &[Message], loses_paylo
         hosts: vec![0, 1],
         messages: [&greetings, messages].concat(),
         finalize_times: vec![5000; 2],
-        native: Some(NativeScenario { phases, max_delay: 1, loses_payloads }),
+        native: Some(NativeScenario { phases, max_delay: 1, loses_payloads, payload_delay: 0, traffic_end_time: 0 }),
         ..Scenario::default()
     }
 }
@@ -128,6 +133,27 @@ fn lost_direct_payload_fails_both_ranks_but_not_while_one_computes() {
 }
 
 #[test]
+fn timeout_of_a_direct_transfer_starts_when_the_other_traffic_of_its_library_ends() {
+    let mut scenario = create_pair_scenario([&[POLLING]; 2], &[create_message(0, 40_000, 300, 100)], true);
+    scenario.native.as_mut().unwrap().traffic_end_time = 30_000;
+    for (program, _) in run_scenario(&scenario) {
+        let error_time = find_completion_time(&program);
+        assert!((36_000..40_000).contains(&error_time), "{error_time} ms");
+    }
+}
+
+#[test]
+fn rank_timeout_does_not_apply_to_a_direct_transfer() {
+    let scenario = create_pair_scenario([&[POLLING]; 2], &[create_message(0, 40_000, 300, 100)], true);
+    let (failure_timeout, rank_timeout) = (Duration::from_secs(30), Some(Duration::from_secs(3)));
+    let job = Job { failure_timeout, rank_timeout, ..Job::new("test", "job.secret") };
+    for (program, _) in Site::from_job(&scenario, job).run_ranks() {
+        let error_time = find_completion_time(&program);
+        assert!((33_000..37_000).contains(&error_time), "{error_time} ms");
+    }
+}
+
+#[test]
 fn direct_transfer_outlasts_the_backoff_of_its_library_after_repeated_cuts() {
     const LAST_CUT_END: u64 = 20_400;
     let mut scenario = create_pair_scenario([&[POLLING]; 2], &[create_message(0, 40_000, 300, 100)], true);
@@ -137,6 +163,26 @@ fn direct_transfer_outlasts_the_backoff_of_its_library_after_repeated_cuts() {
         let error_time = find_completion_time(&program);
         assert!((2 * LAST_CUT_END..4 * LAST_CUT_END).contains(&error_time), "{error_time} ms");
     }
+}
+
+/// Returns whether an operation fails if a direct transfer takes ten times `failure_timeout`.
+fn fails_slow_direct_transfer(traffic_end_time: u64) -> bool {
+    let mut scenario = create_pair_scenario([&[POLLING]; 2], &[create_message(0, 40_000, 300, 100)], false);
+    let native = scenario.native.as_mut().unwrap();
+    (native.payload_delay, native.traffic_end_time) = (30_000, traffic_end_time);
+    let mut operations = run_scenario(&scenario).into_iter().flat_map(|(program, _)| program.operations);
+    operations.any(|operation| operation.outcome.unwrap().1.is_err())
+}
+
+#[test]
+fn direct_transfer_waits_behind_the_other_traffic_of_its_library() {
+    assert!(!fails_slow_direct_transfer(30_000));
+}
+
+/// The transfer should succeed, as it does if the library's sockets show the traffic.
+#[test]
+fn known_issue_direct_transfer_behind_traffic_without_tcp_sockets_fails_its_pair() {
+    assert!(fails_slow_direct_transfer(0));
 }
 
 /// TCP works, so the message should only be delayed.

@@ -213,9 +213,14 @@ impl<'a> Site<'a> {
             peers.clone().for_each(|peer| self.check_socket(rank, peer));
             self.run_dials(rank);
             self.report_input_times(rank);
+            let library_byte_count = self.scenario.native.as_ref().map(|native| native.count_library_bytes(self.now));
             let Rank { protocol, native_poll_count, .. } = &mut self.ranks[rank];
             *native_poll_count += 100 * u64::from(activity.is_none());
-            let tick_time = protocol.run_fallback_timer(clock, || (*native_poll_count, activity.unwrap_or_default()));
+            let tick_time = protocol.run_fallback_timer(
+                clock,
+                || (*native_poll_count, activity.unwrap_or_default()),
+                || library_byte_count,
+            );
             delay =
                 (tick_time.into_iter().fold(protocol.handle_timeout(clock), Instant::min) - clock).as_millis() as u64;
             peers.clone().for_each(|peer| self.read_records(rank, peer, self.now));

@@ -2,6 +2,7 @@
 #include <dlfcn.h>
 #include <linux/filter.h>
 #include <netinet/in.h>
+#include <pthread.h>
 #include <signal.h>
 #include <sys/mman.h>
 
@@ -153,17 +154,32 @@ static void drop_library_segments(int max_length) {
     set_library_option(SO_ATTACH_FILTER, &filter, sizeof filter);
 }
 
+/* Sends up to 4 MB a second on a TCP connection of the process to itself. */
+static void *send_other_traffic(void *unused) {
+    struct sockaddr_in address = {.sin_family = AF_INET, .sin_addr.s_addr = htonl(INADDR_LOOPBACK)};
+    socklen_t length = sizeof address;
+    int listener = socket(AF_INET, SOCK_STREAM, 0), sender = socket(AF_INET, SOCK_STREAM, 0);
+    CHECK(!bind(listener, (void *)&address, length) && !listen(listener, 1) && !getsockname(listener, (void *)&address, &length));
+    CHECK(!connect(sender, (void *)&address, length));
+    static char bytes[40000];
+    for (int receiver = accept(listener, NULL, NULL);; usleep(10000))
+        CHECK(write(sender, bytes, sizeof bytes) > 0 && recv(receiver, bytes, sizeof bytes, MSG_WAITALL) > 0);
+}
+
 /* Rank 1 loses a message of rank 0. A delay of either can make fragments replace the direct transfer, so this repeats until
- * the job fails. Rank 0 waits natively in the style "native_wait". */
+ * the job fails. Rank 0 waits natively in the style "native_wait", and rank 1 sleeps between its polls in "rare_polls". */
 static void lose_direct_transfer(const char *style) {
     char *bytes = create_buffer(LENGTHS[2], 1);
     MPI_Request request;
+    pthread_t thread;
+    if (rank == 1 && !strcmp(style, "other_traffic")) CHECK(!pthread_create(&thread, NULL, send_other_traffic, NULL));
     for (int flag = 0; rank < 2; flag = 0) {
         if (rank == 1) {
             drop_library_segments(1300);
             MPI_Irecv(bytes, LENGTHS[2], MPI_BYTE, 0, 1, MPI_COMM_WORLD, &request);
             MPI_Send(NULL, 0, MPI_BYTE, 0, 1, MPI_COMM_WORLD);
             for (double end_time = MPI_Wtime() + 0.1; !flag && MPI_Wtime() < end_time;) MPI_Test(&request, &flag, MPI_STATUS_IGNORE);
+            while (!flag && !strcmp(style, "rare_polls")) usleep(200000), MPI_Test(&request, &flag, MPI_STATUS_IGNORE);
             MPI_Wait(&request, MPI_STATUS_IGNORE);
             drop_library_segments(1 << 30);
         } else {
@@ -178,28 +194,31 @@ static void lose_direct_transfer(const char *style) {
 }
 
 /* A direct transfer queues behind a native message that takes 28 s. A delay can make fragments replace that transfer, so this
- * repeats until the job fails. */
+ * repeats until one has waited for 14 s. */
 static void send_beside_slow_native_message(void) {
     int length = 140 << 20, slow_rate = 5 << 20, unlimited_rate = -1;
     char *long_bytes = calloc(length, 1), *bytes = create_buffer(LENGTHS[3], rank == 0);
     MPI_Request requests[2];
-    for (;;) {
+    for (int has_waited = 0; !has_waited;) {
         /* After a few messages, a pair that has moved to TCP uses the channel again. */
         run_ping_pong(LENGTHS[0]);
         set_library_option(SO_MAX_PACING_RATE, &slow_rate, sizeof slow_rate);
         if (rank == 0) {
             MPI_Isend(bytes, LENGTHS[3], MPI_BYTE, 1, 0, MPI_COMM_WORLD, &requests[0]);
             MPI_Isend(long_bytes, length, MPI_BYTE, 1, 0, site, &requests[1]);
-            MPI_Recv(NULL, 0, MPI_BYTE, 1, 1, MPI_COMM_WORLD, MPI_STATUS_IGNORE);
+            MPI_Recv(&has_waited, 1, MPI_INT, 1, 1, MPI_COMM_WORLD, MPI_STATUS_IGNORE);
         } else {
+            double start_time = MPI_Wtime();
             MPI_Irecv(long_bytes, length, MPI_BYTE, 0, 0, site, &requests[1]);
             MPI_Irecv(bytes, LENGTHS[3], MPI_BYTE, 0, 0, MPI_COMM_WORLD, &requests[0]);
             MPI_Wait(&requests[0], MPI_STATUS_IGNORE);
-            MPI_Send(NULL, 0, MPI_BYTE, 0, 1, MPI_COMM_WORLD);
+            has_waited = MPI_Wtime() - start_time >= 14;
+            MPI_Send(&has_waited, 1, MPI_INT, 0, 1, MPI_COMM_WORLD);
         }
         set_library_option(SO_MAX_PACING_RATE, &unlimited_rate, sizeof unlimited_rate);
         MPI_Waitall(2, requests, MPI_STATUSES_IGNORE);
     }
+    free_buffer(bytes, LENGTHS[3], 1);
 }
 
 static int block_forever(void) {
