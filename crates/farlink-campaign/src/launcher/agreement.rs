@@ -33,7 +33,9 @@ pub(super) struct Agreement {
     /// When the first listing began, and when the pending one did.
     first_listing_time: Option<Time>,
     pending_listing_time: Option<Time>,
-    /// The union of the listings, or the first error if all have failed, and when the last one ended.
+    /// When the first of the listings began that have failed since the last successful one.
+    failure_time: Option<Time>,
+    /// When the last listing ended, and the union of all. It is an error if all have failed, or the final one has.
     listing: Option<(Time, Listing)>,
     is_final: bool,
     /// The launchers for which the listing is recent enough.
@@ -88,18 +90,24 @@ impl Launcher {
         let listing_timeout = self.compute_listing_timeout(now);
         match &mut self.phase {
             Phase::Agreeing(agreement) => {
-                let listing = match (agreement.listing.take(), listing) {
-                    (Some((_, Ok(earlier))), listing) => Ok(&earlier | &listing.unwrap_or_default()),
-                    (Some((_, earlier)), Err(_)) => earlier,
-                    (_, listing) => listing,
-                };
-                let first_time = agreement.first_listing_time.unwrap_or(now);
-                let start_time = agreement.exit_time.filter(|_| listing.is_ok()).unwrap_or(first_time);
+                let (first_time, begin_time) =
+                    (agreement.first_listing_time.unwrap_or(now), agreement.pending_listing_time.take());
+                agreement.failure_time = agreement.failure_time.or(begin_time).filter(|_| listing.is_err());
+                let start_time = agreement.failure_time.or(agreement.exit_time).unwrap_or(first_time);
                 let final_time = (start_time + listing_timeout).max(first_time + MIN_REPETITION_TIME);
-                let begin_time = agreement.pending_listing_time.take();
                 let is_complete = begin_time >= Some(self.visibility_time);
                 agreement.is_final |= is_complete && begin_time >= Some(final_time);
                 let is_final = agreement.is_final;
+                let listing = match (agreement.listing.take(), listing) {
+                    (Some((_, Ok(earlier))), Ok(listing)) => Ok(&earlier | &listing),
+                    // A failed listing shows nothing about the files that the earlier ones lack, so the offer is unchanged.
+                    (Some((_, Ok(earlier))), Err(_)) if !is_final => {
+                        agreement.listing = Some((now, Ok(earlier)));
+                        return;
+                    }
+                    (Some((_, Err(earlier))), Err(_)) => Err(earlier),
+                    (_, listing) => listing,
+                };
                 agreement.listing = Some((now, listing.clone()));
                 self.status.offer = Some(self.create_offer(&listing, is_complete, is_final));
             }

@@ -307,6 +307,38 @@ fn last_checkpoint_of_a_successful_launch_is_used_although_every_site_lists_it_l
     assert_eq!(world.run_until_start(2), crate::model::LAST_STEP);
 }
 
+/// Kills the ranks once every site has checkpoint 40. Listings that do not show it yet succeed, and all later ones fail.
+fn fail_listings_before_a_late_checkpoint() -> World {
+    let mut world = start_campaign_with_late_files(40);
+    world.forbids_loss = true;
+    world.run_until(|world| world.sites.iter().all(|site| site.disk.contains_key(&40)));
+    (0..SITE_COUNT).for_each(|process| world.kill_ranks(process));
+    let failure_time = world.now + Duration::from_secs(2);
+    world.run_until(|world| world.now >= failure_time);
+    world.sites.iter_mut().for_each(|site| site.listing_error = Some("stale file handle".to_owned()));
+    world
+}
+
+#[test]
+fn failed_listing_does_not_end_the_wait_for_late_files() {
+    for outage_seconds in [5, 19] {
+        let mut world = fail_listings_before_a_late_checkpoint();
+        let end_time = world.now + Duration::from_secs(outage_seconds);
+        world.run_until(|world| world.now >= end_time);
+        world.sites.iter_mut().for_each(|site| site.listing_error = None);
+        assert_eq!(world.run_until_start(2), 40);
+    }
+}
+
+#[test]
+fn listings_that_keep_failing_after_an_early_one_stop_every_site() {
+    let mut world = fail_listings_before_a_late_checkpoint();
+    world.expect_outcome(NoCheckpoint, "stale file handle");
+    world.sites.iter_mut().for_each(|site| site.listing_error = None);
+    world.submit_all_sites();
+    assert_eq!(world.run_until_start(2), 40);
+}
+
 #[test]
 fn partial_files_that_the_discard_command_sees_late_are_not_combined() {
     let mut world = start_campaign_with_late_files(40);
