@@ -22,8 +22,8 @@ site=${1:?the name of the site}
 shift
 # Slurm applies the user's default filters also to a query of one job.
 for name in $(env | sed -n 's/^\(S\(QUEUE\|INFO\)_[A-Z_]*\)=.*/\1/p'); do unset "$name"; done
-# After scancel, this script must outlast `farlink launch`, which tells the other sites. No warning signal may end it either.
-trap : TERM USR1 USR2
+# No warning signal may end this script.
+trap : USR1 USR2
 state_directory=nodes-$SLURM_JOB_ID
 # watch_batch_host.sh sets this variable, and runs the rest of this script on another node.
 if [ -z "${FARLINK_LOST_HOST:-}" ]; then
@@ -36,10 +36,17 @@ if [ -z "${FARLINK_LOST_HOST:-}" ]; then
   mkdir "$state_directory"
   # Slurm deletes its copy of this script together with the job, and has it only on this node.
   cp "$0" "$state_directory/successor.sbatch"
-  ./watch_batch_host.sh "$site" "$@" &
+  ./watch_batch_host.sh "$site" "$@" > "$state_directory/watched" &
+  # Only its step ends the job after the loss of this node. If the node of that step does not answer, continue after 60 s.
+  for _ in $(seq 600); do
+    if [ "$SLURM_JOB_NUM_NODES" = 1 ] || [ -s "$state_directory/watched" ]; then break; fi
+    sleep 0.1
+  done
 fi
+# After scancel, this script must outlast `farlink launch`, which tells the other sites.
+trap : TERM
 farlink launch --config job.toml --site "$site" --json --min-nodes "$node_count" --deadline-margin "$deadline_margin" \
-  --list-checkpoints ./list_checkpoints.sh --discard-checkpoints ./discard_checkpoints.sh \
+  --list-checkpoints ./list_checkpoints.sh --discard-checkpoints "touch $state_directory/agreed; ./discard_checkpoints.sh" \
   -- ./start_ranks.sh "$node_count" "$rank_count" "$@"
 status=$?
 [ -n "${FARLINK_LOST_HOST:-}" ] || kill $! 2> /dev/null
@@ -50,6 +57,6 @@ case $status in
     status=$?
     ;;
 esac
-# The other sites stop with this launch only if they have agreed on an attempt with it.
-[ ! -e "$state_directory/started" ] || touch "$state_directory/stopped"
+# The other sites stop with this launch only if they have agreed on an attempt with it, which the discard follows at once.
+[ ! -e "$state_directory/agreed" ] || touch "$state_directory/stopped"
 exit $status

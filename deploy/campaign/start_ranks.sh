@@ -8,7 +8,6 @@ shift 2
 [ -z "${FARLINK_LOST_HOST:-}" ] || exit 75
 state_directory=nodes-$SLURM_JOB_ID
 mkdir -p "$state_directory"
-touch "$state_directory/started"
 used=$state_directory/used silent=$state_directory/silent allocated=$state_directory/allocated
 
 # Repeats a query for 10 minutes while Slurm's controller does not answer.

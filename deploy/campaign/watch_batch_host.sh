@@ -2,13 +2,14 @@
 # With --no-kill, a job outlives even the node of its batch script, and would idle until its time limit. So a step on
 # another node then has every site submit its successor, and cancels the job. The arguments are those of campaign.sbatch.
 set -u
+# Fails once the job has ended. Slurm then lists only the nodes on which it has not completed.
 list_nodes() {
-  node_list=$(squeue --noheader --jobs "$SLURM_JOB_ID" --format %N) && [ -n "$node_list" ] && scontrol show hostnames "$node_list"
+  node_list=$(squeue --noheader --jobs "$SLURM_JOB_ID" --states RUNNING --format %N) && [ -n "$node_list" ] && scontrol show hostnames "$node_list"
 }
 
 if [ -z "${FARLINK_BATCH_HOST:-}" ]; then
   # On the batch host. The step ends if its own node fails, and another node then takes over.
-  while sleep 1; do
+  while true; do
     nodes=$(list_nodes) || { sleep 30; continue; }
     node=$(echo "$nodes" | grep -vxF "$SLURMD_NODENAME" | tail -n 1)
     [ -n "$node" ] || exit 0
@@ -19,7 +20,8 @@ fi
 
 batch_host=$FARLINK_BATCH_HOST
 unset FARLINK_BATCH_HOST
-# The output passes through the batch host.
+# campaign.sbatch waits for this line. Later output must not pass through the batch host.
+echo "$SLURMD_NODENAME"
 exec >> "nodes-$SLURM_JOB_ID/watcher.log" 2>&1
 until nodes=$(list_nodes) && ! echo "$nodes" | grep -qxF "$batch_host"; do sleep 30; done
 echo "job $SLURM_JOB_ID has lost its batch host $batch_host"

@@ -152,14 +152,19 @@ test_slurm_campaign_silent_node() {
   wait_for_output '"outcome":"too_few_nodes","exit_status":76,.*"attempt":3,' cat ../atmosphere.log
 }
 
-# Starts a campaign in which the ocean has a spare node. Sets `node` to the ocean's batch host.
-start_watched_campaign() {
+# Submits a campaign in which the ocean has a spare node.
+submit_watched_campaign() {
   mpi=mpich process_interface=pmi2 extra_node_count=4
   prepare_campaign 2 1
   sed -i 's/^#SBATCH --nodes=.*/& --exclude=localhost/' ocean.sbatch
   sed -i 's/--nodes=2/--nodes=1 --nodelist=localhost/' atmosphere.sbatch
   start_relays
   submit_campaign
+}
+
+# Starts that campaign. Sets `node` to the ocean's batch host.
+start_watched_campaign() {
+  submit_watched_campaign
   wait_for_attempt 1
   wait_for_output watch_batch_host squeue --steps --jobs "${job_ids[ocean]}" --format %j
   node=$(squeue --noheader --jobs "${job_ids[ocean]}" --format %B)
@@ -168,6 +173,10 @@ start_watched_campaign() {
 # Starts a campaign, and kills the daemon of the ocean's batch host and the processes that it has started. Sets `node`.
 crash_batch_host() {
   start_watched_campaign
+  kill_batch_host
+}
+
+kill_batch_host() {
   local pids
   mapfile -t pids < <(grep -lsz "^SLURMD_NODENAME=$node\$" /proc/[0-9]*/environ | cut -d / -f 3)
   mapfile -t -O ${#pids[@]} pids < <(ps -o ppid= -p "${pids[*]}" | tr -d ' ' | grep -xFf <(pgrep -x slurmstepd))
@@ -187,6 +196,43 @@ test_slurm_campaign_lost_batch_host() {
   wait_for_state ocean CANCELLED
   wait_for_output '"outcome":"too_few_nodes","exit_status":76,' cat ../atmosphere.log
   expect_native_checksum
+}
+
+# Runs the shell command $1 before the first srun that starts the step of watch_batch_host.sh.
+delay_watcher_step() {
+  mkdir wrappers
+  cat > wrappers/srun <<END
+#!/bin/sh
+case \$* in *watch_batch_host*) if mkdir "$PWD/delayed" 2> /dev/null; then $1; fi ;; esac
+exec $(command -v srun) "\$@"
+END
+  chmod +x wrappers/srun
+  PATH=$PWD/wrappers:$PATH
+}
+
+# The batch host dies as soon as the model runs.
+test_slurm_campaign_batch_host_lost_after_a_slow_start_of_its_watcher() {
+  delay_watcher_step 'sleep 15'
+  submit_watched_campaign
+  wait_for_attempt 1
+  node=$(squeue --noheader --jobs "${job_ids[ocean]}" --format %B)
+  kill_batch_host
+  scontrol update "NodeName=$node" State=DOWN Reason=test
+  wait_for_state ocean CANCELLED
+  expect_native_checksum
+}
+
+# The ocean's job should end. It keeps its other node, and has no step that could cancel it.
+test_known_issue_batch_host_that_dies_before_the_step_of_its_watcher_leaves_the_job_idle() {
+  delay_watcher_step 'sleep 1000'
+  submit_watched_campaign
+  wait_for_output delayed ls ..
+  node=$(squeue --noheader --jobs "${job_ids[ocean]}" --format %B)
+  kill_batch_host
+  scontrol update "NodeName=$node" State=DOWN Reason=test
+  wait_for_output '^RUNNING 1$' squeue --noheader --jobs "${job_ids[ocean]}" --format '%T %D'
+  expect_status 0 squeue --steps --jobs "${job_ids[ocean]}" --format %j
+  reject_output watch_batch_host
 }
 
 # The node returns before Slurm has given it up. A requeued job would wait for 2 minutes.
@@ -243,6 +289,41 @@ test_slurm_campaign_requeue() {
   wait_for_output '"outcome":"other_site_failed"' cat ../atmosphere.log
   wait_for_output 'was requeued after it had stopped the other sites' cat ../ocean.log
   wait_for_state ocean COMPLETED
+}
+
+# The sites have agreed on their first attempt, and the ocean's discard command has not ended.
+test_slurm_campaign_requeue_during_the_discard() {
+  prepare_campaign 1 1
+  echo '[ "$FARLINK_SITE" != ocean ] || { touch ../../discarding; sleep 1000; }' >> discard_checkpoints.sh
+  start_relays
+  submit_campaign
+  wait_for_output discarding ls
+  wait_for_output 'attempt 1 starts' cat ../atmosphere.log
+  requeue_ocean
+  wait_for_output '"outcome":"other_site_failed"' cat ../atmosphere.log
+  wait_for_output 'was requeued after it had stopped the other sites' cat ../ocean.log
+}
+
+# The step of watch_batch_host.sh outlives the job, whose list of nodes then has only the node of that step.
+test_slurm_campaign_cancellation_beside_a_lost_daemon() {
+  # Each query of the watcher that finds no loss adds a line to the file of its node, and the next one follows at once.
+  mkdir wrappers
+  cat > wrappers/sleep <<END
+#!/bin/sh
+if [ "\$1" = 30 ] && [ "\$SLURMD_NODENAME" ]; then echo >> "$PWD/queries-\$SLURMD_NODENAME"; set 0.2; fi
+exec $(command -v sleep) "\$@"
+END
+  chmod +x wrappers/sleep
+  PATH=$PWD/wrappers:$PATH
+  start_watched_campaign
+  local watcher_node
+  watcher_node=$(< "nodes-${job_ids[ocean]}/watched")
+  kill -KILL "$(< "../slurmd-$watcher_node.pid")"
+  scancel "${job_ids[ocean]}"
+  wait_for_output "^COMPLETING $watcher_node\$" squeue --noheader --jobs "${job_ids[ocean]}" --format '%T %N'
+  : > "../queries-$watcher_node"
+  wait_for_output '^([2-9]|[1-9][0-9]+) ' wc -l "../queries-$watcher_node"
+  [[ $(squeue --noheader --states all --name ocean --format %i) == "${job_ids[ocean]}" ]]
 }
 
 test_slurm_campaign_cancellation() {
