@@ -277,6 +277,7 @@ Decisions:
 - [A late writer coupled two attempts after a rollback](bug-late-writer-after-a-rollback.md)
 - [The skipped range grows with each failure](bug-skipped-range-grows.md)
 - [Files that the scripts saw late coupled two attempts](bug-files-that-are-seen-late.md)
+- [A failed listing ended the wait for late files](bug-failed-listing-ends-the-wait.md)
 - [A rank that had lost its lock in an earlier silence counted as ended](bug-lock-lost-in-an-earlier-silence.md)
 - [A run that the relays had forgotten counted as no join](bug-forgotten-run-counts-as-no-join.md)
 - [A late writer's checkpoint counted as supplied](bug-late-write-counts-as-supplied.md)
@@ -287,11 +288,16 @@ Decisions:
 - [An attempt's own start checkpoint became unusable](bug-start-checkpoint-becomes-unusable.md)
 - [`launch` killed the checkpoint of a site that heard all others](bug-launch-kills-a-checkpoint-beside-a-cut.md)
 - [A job that was requeued before its first attempt exited with 0](bug-requeue-before-the-first-attempt.md)
+- [A job that was requeued during its first discard idled](bug-requeue-during-the-first-discard.md)
+- [The example's model ran before anything watched its batch host](bug-batch-host-dies-before-its-watcher.md)
+- [A cancelled or finished job submitted a successor](bug-ended-job-submits-a-successor.md)
 - [The example's chain ended if Slurm gave up a running batch host](bug-live-batch-host-is-given-up.md)
 - [A cut between the finish and the deadline leaves one site with status 75](bug-cut-between-finish-and-deadline.md)
 - [The example gave up healthy nodes after a restart of Slurm's controller](bug-refused-step-counts-as-a-dead-node.md)
 - [The first launch after an upgrade discarded a supplied checkpoint](bug-upgrade-discards-a-supplied-checkpoint.md)
 - [`status` showed a success after launches that had stopped with status 6](bug-status-after-a-launch-without-a-checkpoint.md)
+- [`status` showed a success after launches that had failed without ranks](bug-status-after-a-launch-without-ranks.md)
+- [`check` and `drain` did not see a waiting launch](bug-waiting-launch-is-invisible.md)
 - [An interrupted discard stopped the next launch](bug-interrupted-discard-stops-a-launch.md)
 - [A refused launch stopped a running campaign](bug-refused-launch-stops-a-campaign.md)
 - [A short listing, or a supplied checkpoint, led to a discard](bug-short-listing-discards.md)
@@ -623,6 +629,8 @@ Bugs:
 - [`status` said `HEALTHY` beside a stalled named run](bug-status-healthy-beside-a-stalled-named-run.md)
 - [The replacement of a gateway can leave a waiting run without a relay](bug-replacement-strands-a-waiting-run.md)
 - [`status --run` gave the previous success for members that were refused together](bug-status-after-several-refused-members.md)
+- [A relay that had missed a whole run reported the refusal before it](bug-refusal-outlasts-a-missed-run.md)
+- [`status` says `HEALTHY` beside a new relay that no rank has reached](bug-healthy-beside-an-unused-relay.md)
 - [`check --offline` accepted a `relay_memory` that relays refuse](bug-offline-check-accepts-a-small-relay-memory.md)
 - [Two runs proceeded under one name](bug-two-runs-under-one-name.md)
 - [A duplicate with other rank counts failed the waiting submission](bug-duplicate-with-other-rank-counts.md)

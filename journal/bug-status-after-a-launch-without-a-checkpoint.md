@@ -6,6 +6,6 @@
 
 **Fix.** It reports a failed start, as a refused launch does.
 
-**What stays open.** `status` and `check --wait-for` do not see a launch that only waits.
+A launch that only waits is [another bug](bug-waiting-launch-is-invisible.md).
 
-**Tests.** `stop_before_an_attempt_replaces_the_previous_success`, and `known_issue_check_does_not_count_a_waiting_launch`.
+**Test.** `stop_before_an_attempt_replaces_the_previous_success`.

@@ -9,7 +9,6 @@ but `status --run` said `HEALTHY: finished` for 1 of 4 members, and for 6 of 8. 
 
 **Fix.** The relay keeps the latest refusal of up to 1,024 names, for the 10 minutes in which other relays retain an outcome.
 
-**Open.** A relay that is paused or cut off for the whole of a later run still reports the refusal, so `status` wrongly says `FAILED`. That is the cost of this fix, for a name that the relay did not know.
-A comparison with the `run_time` in the report has not been tried.
+**Cost.** A relay that was paused or cut off for the whole of a later run [still reported the refusal](bug-refusal-outlasts-a-missed-run.md).
 
-**Tests.** `restarted_relay_applies_the_refusal_of_each_name_also_after_an_outage`, `oldest_unknown_name_is_evicted_at_the_limit`, `known_issue_relay_that_missed_a_whole_run_reports_the_refusal_before_it`.
+**Tests.** `restarted_relay_applies_the_refusal_of_each_name_also_after_an_outage`, `oldest_unknown_name_is_evicted_at_the_limit`.

@@ -13,7 +13,7 @@ use crate::selection::Selection;
 /// A copy of `FARLINK_LABEL`. Open MPI's `mpirun` exports only variables with this prefix to other nodes by default.
 pub const FORWARDED_LABEL_VARIABLE: &str = "OMPI_FARLINK_LABEL";
 
-/// The label of the failed start that a launch reports if the relays refuse it, or it finds no checkpoint. No rank has it.
+/// The label of the failed start that a launch reports if the relays refuse it, or it fails without ranks. No rank has it.
 pub const REFUSED_LAUNCH_LABEL: &str = "refused-launch";
 
 /// Bounds `Observations::rollback_writers`, and so the notice of an offer.

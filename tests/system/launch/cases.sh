@@ -479,12 +479,44 @@ stop_before_an_attempt_replaces_the_previous_success() {
   wait_for_output '^HEALTHY: finished' farlink status
 }
 
-known_issue_check_does_not_count_a_waiting_launch() {
+failure_before_the_ranks_start_replaces_the_previous_success() {
+  start_launches -- ./finalize_ranks
+  expect_outcomes 0 '"outcome":"finished"'
+  wait_for_output '^HEALTHY: finished' farlink status
+  start_launch ocean --max-attempts 1 -- false
+  start_launch atmosphere --max-attempts 1 --grace-period 100ms -- sleep 1000
+  expect_outcome ocean 3 'max-attempts'
+  expect_outcome atmosphere 4 'max-attempts'
+  wait_for_output '^FAILED: .*exit status: [34]; --max-attempts' farlink status
+  start_launches -- ./finalize_ranks
+  expect_outcomes 0 '"attempts":\[\{"attempt":3,[^{]*$'
+  wait_for_output '^HEALTHY: finished' farlink status
+}
+
+check_counts_a_waiting_launch() {
   start_launch atmosphere -- ./finalize_ranks
   wait_for_output 'waiting for the `farlink launch` of site ocean' cat atmosphere.log
   sed -i -e '1i join_timeout = "3s"' -e '/^join_timeout/d' job.toml
-  expect_status 1 farlink check --site ocean --wait-for atmosphere
+  wait_for_output '^OK +the `farlink launch` of site atmosphere has started' farlink check --site ocean --wait-for atmosphere
+  expect_status 1 farlink check --site atmosphere --wait-for ocean
   expect_output 'did not see .* start'
+}
+
+drain_keeps_the_last_relay_of_a_waiting_launch() {
+  start_launch ocean -- ./finalize_ranks
+  wait_for_output 'It can stop' farlink drain --name ocean-2
+  wait_for_output 'only known route for .*ocean' farlink drain --name ocean-1 --timeout 1s
+  kill "${launch_pids[ocean]}"
+  wait_for_output 'It can stop' farlink drain --name ocean-1
+}
+
+# `status` should say that the job is joining.
+known_issue_status_shows_the_last_run_beside_a_waiting_launch() {
+  start_launches -- ./finalize_ranks
+  expect_outcomes 0 '"outcome":"finished"'
+  start_launch atmosphere -- ./finalize_ranks
+  wait_for_output '"launching_sites":\[1\]' sh -c 'farlink status --json | tr -d " \n"'
+  wait_for_output '^HEALTHY: finished' farlink status
 }
 
 # Slurm's commands are mocks. Just after a restart of its controller, the first step fails at once.

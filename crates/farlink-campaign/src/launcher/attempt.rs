@@ -246,6 +246,11 @@ impl Launcher {
         matches!(&self.phase, Phase::Attempting(state) if state.has_joined)
     }
 
+    /// Returns whether a rank or a `farlink exec` of the current attempt is known to have reached a relay.
+    pub fn has_submission(&self) -> bool {
+        matches!(&self.phase, Phase::Attempting(state) if state.has_joined || state.has_submission)
+    }
+
     /// Returns the time between SIGTERM and SIGKILL for the processes that a failed command has left.
     pub fn compute_leftover_kill_delay(&self) -> Duration {
         self.compute_grace_period() + RESTART_KILL_DELAY

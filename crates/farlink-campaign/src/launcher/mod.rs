@@ -302,7 +302,7 @@ impl Launcher {
                 let Settings { site, launcher_id: author, deadline, .. } = self.settings;
                 let body = postcard::to_allocvec(&(&self.status, deadline.map(|time| time - now)));
                 let (body, sequence) = (body.expect("serialization is infallible"), self.get_sequence() + 1);
-                let notice = Notice { site, author, sequence, body };
+                let notice = Notice { site, author, sequence, has_stopped: self.status.stop.is_some(), body };
                 self.publication.insert((notice, self.status.clone(), now)).0.clone()
             }
         };

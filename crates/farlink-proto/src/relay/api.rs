@@ -1,5 +1,6 @@
 //! The types with which a relay process and an operator observe and control a relay engine.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use farlink_config::{Job, RunLabel, RunName};
@@ -435,6 +436,9 @@ pub struct RelayStatus {
     pub site_end: Option<SiteEnd>,
     /// Absent unless the request was [`OperatorRequest::ExchangeNotices`].
     pub campaign: Option<CampaignView>,
+    /// The sites of which the relay has just heard a `farlink launch` that has not stopped, by index into `Job::sites`.
+    /// A launch whose ranks run is heard too rarely to be listed throughout.
+    pub launching_sites: BTreeSet<usize>,
     /// The relays of the other sites.
     pub peers: Vec<PeerStatus>,
     /// The links to the other sites.

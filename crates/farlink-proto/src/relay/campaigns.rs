@@ -1,5 +1,6 @@
 //! Passes on the notices of `farlink launch`, and adds requested signals to run logs. See `journal/campaigns.md`.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use farlink_config::{Job, RunLabel};
@@ -15,6 +16,8 @@ use crate::{Cause, Failure, RunLog, SignalRequest, Time};
 const MAX_AUTHOR_COUNT: usize = 4;
 /// Twice the longest notice of `farlink launch`, whose offer has a thousand checkpoints.
 const MAX_NOTICE_LENGTH: usize = 64 << 10;
+/// A `farlink launch` without a running attempt sends a new notice every second, so it has ended after this time.
+const NOTICE_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// The latest notice of each recent author, with its time of arrival, oldest first.
 #[derive(Default)]
@@ -41,6 +44,12 @@ impl NoticeTable {
     /// Returns the notices, each with its age.
     pub fn list_notices(&self, now: Time) -> Vec<(Duration, Notice)> {
         self.0.iter().map(|(time, notice)| (now - *time, notice.clone())).collect()
+    }
+
+    /// Returns the value of [`RelayStatus::launching_sites`](crate::RelayStatus::launching_sites).
+    pub(crate) fn collect_launching_sites(&self, now: Time) -> BTreeSet<usize> {
+        let live_notices = self.0.iter().filter(|(time, notice)| now - *time < NOTICE_TIMEOUT && !notice.has_stopped);
+        live_notices.map(|(_, notice)| notice.site).collect()
     }
 }
 
@@ -176,7 +185,7 @@ mod tests {
     use super::*;
 
     fn create_notice(site: usize, author: u64, sequence: u64) -> Notice {
-        Notice { site, author, sequence, body: Vec::new() }
+        Notice { site, author, sequence, has_stopped: false, body: Vec::new() }
     }
 
     #[test]
@@ -189,6 +198,16 @@ mod tests {
         let long_notice = Notice { body: vec![0; MAX_NOTICE_LENGTH + 1], ..create_notice(0, 6, 1) };
         assert!(!table.store_notice(Time(0), &long_notice));
         assert!(table.list_notices(Time(0)).iter().map(|(_, notice)| notice.author).eq([9, 2, 3, 4, 5]));
+    }
+
+    #[test]
+    fn site_is_launching_until_its_launch_stops_or_falls_silent() {
+        let mut table = NoticeTable::default();
+        (0..2).for_each(|site| assert!(table.store_notice(Time(0), &create_notice(site, 1, 1))));
+        assert_eq!(table.collect_launching_sites(Time(0)), [0, 1].into());
+        table.store_notice(Time(0), &Notice { has_stopped: true, ..create_notice(0, 1, 2) });
+        assert_eq!(table.collect_launching_sites(Time(0)), [1].into());
+        assert_eq!(table.collect_launching_sites(Time(0) + NOTICE_TIMEOUT), [].into());
     }
 
     /// Every copy counts as new, as it does after its author's eviction.

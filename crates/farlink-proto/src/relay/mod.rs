@@ -389,9 +389,14 @@ impl RelayEngine {
     fn handle_slot_reports(&mut self, now: Time, relay: usize, send_time: Option<Time>, reports: SlotReports) {
         let named = reports.named.into_iter().map(|(name, report)| (Some(name), report));
         for (name, SlotReport { age, contact, runs }) in [(None, reports.unnamed)].into_iter().chain(named) {
-            let refusal = name.as_ref().and_then(|name| self.create_slot_for_refusal(now, &name.run));
+            let time = send_time.map(|time| time - age);
+            // Only a report with a time shows whether a run has followed the refusal. A sibling's next one has it.
+            if time.is_none() && name.as_ref().is_some_and(|name| self.has_pending_refusal(&name.run)) {
+                continue;
+            }
+            let run_start_time = runs.iter().filter_map(|report| Some(time? - report.run_time?)).max();
+            let refusal = name.as_ref().and_then(|name| self.create_slot_for_refusal(now, &name.run, run_start_time));
             self.enter_reported_slot(now, name, |engine| {
-                let time = send_time.map(|time| time - age);
                 engine.slot.membership.handle_reports(now, &mut engine.context, relay, time, (contact, runs));
                 refusal.into_iter().for_each(|status| engine.record_refused_start(now, status, None));
             });

@@ -135,6 +135,7 @@ impl RelayEngine {
             run_names: Vec::new(),
             site_end: None,
             campaign: None,
+            launching_sites: self.slot.notices.collect_launching_sites(now),
             peers: peers
                 .map(|(link, peer)| {
                     let loss_duration =

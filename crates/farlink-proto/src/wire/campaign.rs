@@ -16,6 +16,8 @@ pub struct Notice {
     pub author: u64,
     /// A notice replaces those of its author with a lower number.
     pub sequence: u64,
+    /// Whether the process has its outcome, and starts no further attempt.
+    pub has_stopped: bool,
     /// The encoded state.
     pub body: Vec<u8>,
 }

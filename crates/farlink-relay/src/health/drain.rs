@@ -81,6 +81,10 @@ pub fn find_dependent_ranks(job: &Job, relay: usize, answers: &[Option<Answer>])
             let waits =
                 statuses.iter().flat_map(|status| &status.last_wait).filter(|(_, age)| *age < RECONNECTION_TIME);
             waits.for_each(|(waiting, _)| dependent.insert_all(&waiting.intersect_with(&site_ranks)));
+            // A `farlink launch` starts its ranks only after an exchange with the other sites.
+            if statuses.iter().any(|status| status.launching_sites.contains(&own_site)) {
+                dependent.insert_all(&site_ranks);
+            }
         }
     }
     // A site without ranks needs no relay, whatever the routes of the other sites' ranks are.

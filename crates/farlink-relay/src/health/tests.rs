@@ -59,6 +59,7 @@ pub(super) fn create_status(relay: usize) -> RelayStatus {
         run_names: Vec::new(),
         site_end: None,
         campaign: None,
+        launching_sites: Default::default(),
         runs: vec![RunStatus {
             waits: Vec::new(),
             run_id: 1,

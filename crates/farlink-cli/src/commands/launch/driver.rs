@@ -59,6 +59,8 @@ pub struct Driver<'a> {
     launcher: Launcher,
     pub relays: RelayClients,
     pub attempts: Vec<AttemptSummary>,
+    /// Whether the relays know the ranks of the last attempt, so that `farlink status` shows their outcome.
+    pub has_submission: bool,
     checkpoint_command: Option<(CheckpointStep, CheckpointCommand)>,
     attempt_command: Option<ProcessGroup>,
     /// The files on which the ranks hold their locks.
@@ -107,6 +109,7 @@ impl<'a> Driver<'a> {
             relays: RelayClients::start_threads(&settings.job, secret, settings.site)?,
             launcher: Launcher::new(read_clock(), settings, history.unwrap_or_default()),
             attempts: Vec::new(),
+            has_submission: false,
             checkpoint_command: None,
             attempt_command: None,
             lock_probe: None,
@@ -208,6 +211,7 @@ impl<'a> Driver<'a> {
             let run_time_left = self.launcher.find_deadline().map(|deadline| deadline - now);
             view.relay_time_left.inspect(|time_left| self.relays.check_relay_end(relay, *time_left, run_time_left));
         }
+        self.has_submission |= self.launcher.has_submission();
         let awaited_sites = self.launcher.list_awaited_sites(now);
         if awaited_sites != self.awaited_sites.0 {
             self.awaited_sites = (awaited_sites, Some(now + WAIT_LOG_DELAY));
@@ -336,6 +340,7 @@ impl<'a> Driver<'a> {
             );
         }
         self.attempts.push(AttemptSummary::new(&self.job, attempt));
+        self.has_submission = false;
         self.nodes.request_query();
         let (program, program_arguments) = self.arguments.command.split_first().expect("the command is required");
         let site_ranks = &self.job.sites[self.site].ranks;

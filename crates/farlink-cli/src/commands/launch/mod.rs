@@ -145,7 +145,9 @@ pub fn run_command(mut arguments: Arguments) -> anyhow::Result<ExitCode> {
     let attempts = std::mem::take(&mut driver.attempts);
     let early_relays = driver.relays.list_early_relays();
     let summary = Summary { attempts, early_relays, ..Summary::from_outcome(&job, site, &outcome) };
-    if summary.attempts.is_empty() && outcome.kind == OutcomeKind::NoCheckpoint {
+    let has_failed =
+        matches!(outcome.kind, OutcomeKind::SiteFailed { .. } | OutcomeKind::LinkFailed | OutcomeKind::NoCheckpoint);
+    if has_failed && !driver.has_submission {
         driver.relays.report_failed_start(summary.exit_status, summary.message);
     }
     record.release_lock();

@@ -106,7 +106,7 @@ impl RelayClients {
         }
     }
 
-    /// Makes `farlink status` show that this launch exits with `exit_status`, without an attempt.
+    /// Makes `farlink status` show that this launch exits with `exit_status`, before the start of its ranks.
     pub fn report_failed_start(&self, exit_status: u8, message: &str) {
         let label = Some(REFUSED_LAUNCH_LABEL.parse().expect("the label is short and printable"));
         let launch = Launch { id: rand::random(), submission: None, label, age: Duration::ZERO };

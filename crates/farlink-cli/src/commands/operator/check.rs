@@ -41,7 +41,7 @@ pub struct Arguments {
     /// Also test this machine as the gateway of this relay: limits, TCP settings and sensors
     #[arg(long, value_name = "RELAY", requires = "config")]
     name: Option<String>,
-    /// First wait, for at most join_timeout, until all ranks of this site have started
+    /// First wait, for at most join_timeout, until all ranks of this site, or its `farlink launch`, have started
     #[arg(long, value_name = "SITE", requires = "config")]
     wait_for: Option<String>,
     /// Only validate the job file and the secret file, and print the normalized job or test --program
@@ -145,6 +145,11 @@ fn wait_for_site(surveyor: &Surveyor, site: usize, report: &mut Report) {
         answers.iter().flatten().flatten().for_each(|status| missing.remove_all(&find_started_ranks(status)));
         if missing.is_empty() {
             return report.add_check(Outcome::Ok, format!("all ranks of site {} have started", job.sites[site].name));
+        }
+        // That launch starts its ranks only once every site has one.
+        if answers.iter().flatten().flatten().any(|status| status.launching_sites.contains(&site)) {
+            let message = format!("the `farlink launch` of site {} has started", job.sites[site].name);
+            return report.add_check(Outcome::Ok, message);
         }
         let is_misconfigured =
             answers.iter().flatten().all(|answer| answer.as_ref().is_err_and(|error| error.is_misconfiguration));

@@ -162,9 +162,20 @@ impl RelayEngine {
         }
     }
 
+    /// Returns whether a launch with the name of `run` has been refused, and no other relay has reported that name since.
+    pub(crate) fn has_pending_refusal(&self, run: &NamedRun) -> bool {
+        self.unknown_run_refusal.as_ref().is_some_and(|refusal| refusal.launches.contains_key(&run.name))
+    }
+
     /// Creates the slot of `run`, which another relay has, if a launch of that name has been refused for lack of
-    /// one, as after a restart. Returns the status of that launch.
-    pub(crate) fn create_slot_for_refusal(&mut self, now: Time, run: &NamedRun) -> Option<String> {
+    /// one, as after a restart. Returns the status of that launch, unless it precedes `run_start_time`, the start of
+    /// the latest run that the other relay reports.
+    pub(crate) fn create_slot_for_refusal(
+        &mut self,
+        now: Time,
+        run: &NamedRun,
+        run_start_time: Option<Time>,
+    ) -> Option<String> {
         let launch = self.unknown_run_refusal.as_mut()?.launches.remove(&run.name);
         // An outage can delay the report for as long as the other relay retains the previous outcome.
         let RefusedLaunch { time, status, .. } = launch.filter(|launch| now - launch.time < RETENTION_DURATION)?;
@@ -173,7 +184,7 @@ impl RelayEngine {
             return None;
         }
         self.enter_slot(now, (Some(run), SlotAccess::Member), |engine| engine.slot.record_use(time)).ok()?;
-        Some(status)
+        (run_start_time <= Some(time)).then_some(status)
     }
 
     /// Returns [`RelayStatus::last_mismatch`](crate::RelayStatus::last_mismatch) of the selected slot.

@@ -120,21 +120,38 @@ fn restarted_relay_applies_the_refusal_of_each_name_also_after_an_outage() {
     }
 }
 
-/// Correct: no relay reports a failed start, because the run is later than the refusal.
 #[test]
-fn known_issue_relay_that_missed_a_whole_run_reports_the_refusal_before_it() {
-    let mut engines = [0, 2].map(|relay| RelayEngine::new(Time(0), Context::create_example().job, relay, 1));
+fn relay_that_missed_a_whole_run_reports_a_refusal_only_if_that_was_later() {
     let run = NamedRun { name: "member".parse().unwrap(), rank_counts: vec![1, 1] };
     let convert_seconds = |seconds| Time(0) + Duration::from_secs(seconds);
-    engines[0].handle_secret_notice(Time(0), [192, 0, 2, 1].into(), Some(&run.name));
-    let (run_time, run_log) = (convert_seconds(30), crate::RunLog { closed: (0..2).into(), ..Default::default() });
-    let finish_run = |engine: &mut RelayEngine| {
-        engine.slot.record_own_use(run_time);
-        engine.slot.membership.runs.merge_run_log(run_time, &mut engine.context, 1, &run_log);
-    };
-    engines[1].enter_slot(run_time, (Some(&run), SlotAccess::Member), finish_run).unwrap();
-    (60..64).for_each(|seconds| exchange_reports(&mut engines, convert_seconds(seconds)));
-    for mut engine in engines {
-        assert!(engine.list_statuses(convert_seconds(63))[1].1.startup.early_exits[&0].contains("another secret"));
+    for (refusal_seconds, is_failure_expected) in [(0, false), (40, true)] {
+        let mut engines = [0, 2].map(|relay| RelayEngine::new(Time(0), Context::create_example().job, relay, 1));
+        engines[0].handle_secret_notice(convert_seconds(refusal_seconds), [192, 0, 2, 1].into(), Some(&run.name));
+        let run_log = crate::RunLog { closed: (0..2).into(), ..Default::default() };
+        let end_time = convert_seconds(30);
+        let finish_run = |engine: &mut RelayEngine| {
+            engine.slot.record_own_use(end_time);
+            let runs = &mut engine.slot.membership.runs;
+            runs.merge_run_log(end_time, &mut engine.context, 1, &run_log);
+            runs.observe_run_time(&mut engine.context, 1, Duration::from_secs(10), Some(end_time));
+        };
+        engines[1].handle_timeout(end_time);
+        engines[1].enter_slot(end_time, (Some(&run), SlotAccess::Member), finish_run).unwrap();
+        // The first report of a new connection between siblings has no time.
+        let report_time = convert_seconds(59);
+        engines.iter_mut().for_each(|engine| engine.handle_timeout(report_time));
+        let reports =
+            engines[1].get_slots().create_peer_reports(report_time, &engines[1].context, 0, Some(report_time));
+        engines[0].handle_slot_reports(report_time, 2, None, reports);
+        for now in (60..64).map(convert_seconds) {
+            // The receiver dates a run time by its own clock.
+            engines.iter_mut().for_each(|engine| engine.handle_timeout(now));
+            exchange_reports(&mut engines, now);
+        }
+        for mut engine in engines {
+            let status = engine.list_statuses(convert_seconds(63)).remove(1).1;
+            assert_eq!(!status.startup.early_exits.is_empty(), is_failure_expected, "refusal at {refusal_seconds} s");
+            assert_eq!(status.runs.len(), 1);
+        }
     }
 }
