@@ -278,6 +278,7 @@ Decisions:
 - [The skipped range grows with each failure](bug-skipped-range-grows.md)
 - [Files that the scripts saw late coupled two attempts](bug-files-that-are-seen-late.md)
 - [A failed listing ended the wait for late files](bug-failed-listing-ends-the-wait.md)
+- [An upgrade forgot a late writer, and a restart coupled two attempts](bug-upgrade-forgets-a-late-writer.md)
 - [A rank that had lost its lock in an earlier silence counted as ended](bug-lock-lost-in-an-earlier-silence.md)
 - [A run that the relays had forgotten counted as no join](bug-forgotten-run-counts-as-no-join.md)
 - [A late writer's checkpoint counted as supplied](bug-late-write-counts-as-supplied.md)
@@ -291,6 +292,7 @@ Decisions:
 - [A job that was requeued during its first discard idled](bug-requeue-during-the-first-discard.md)
 - [The example's model ran before anything watched its batch host](bug-batch-host-dies-before-its-watcher.md)
 - [A cancelled or finished job submitted a successor](bug-ended-job-submits-a-successor.md)
+- [A preemption with a short grace time ended the chain](bug-short-grace-time-ends-the-chain.md)
 - [The example's chain ended if Slurm gave up a running batch host](bug-live-batch-host-is-given-up.md)
 - [A cut between the finish and the deadline leaves one site with status 75](bug-cut-between-finish-and-deadline.md)
 - [The example gave up healthy nodes after a restart of Slurm's controller](bug-refused-step-counts-as-a-dead-node.md)
@@ -298,6 +300,7 @@ Decisions:
 - [`status` showed a success after launches that had stopped with status 6](bug-status-after-a-launch-without-a-checkpoint.md)
 - [`status` showed a success after launches that had failed without ranks](bug-status-after-a-launch-without-ranks.md)
 - [`check` and `drain` did not see a waiting launch](bug-waiting-launch-is-invisible.md)
+- [No test of the routes includes the host of a launch](bug-routes-of-a-launch-are-not-tested.md)
 - [An interrupted discard stopped the next launch](bug-interrupted-discard-stops-a-launch.md)
 - [A refused launch stopped a running campaign](bug-refused-launch-stops-a-campaign.md)
 - [A short listing, or a supplied checkpoint, led to a discard](bug-short-listing-discards.md)

@@ -519,6 +519,26 @@ known_issue_status_shows_the_last_run_beside_a_waiting_launch() {
   wait_for_output '^HEALTHY: finished' farlink status
 }
 
+# `squeue` is a mock. As in a preemption, the job's end advances and the command fails, long before the next periodic query.
+preemption_with_a_short_grace_time_asks_for_a_successor() {
+  mkdir mocks
+  printf '#!/bin/sh\necho "7 $(cat end)"\n' > mocks/squeue
+  chmod +x mocks/squeue
+  date +%s --date 1hour > end
+  PATH=$PWD/mocks:$PATH SLURM_JOB_ID=7 start_launch ocean -- sh -c 'date +%s --date 2minutes > end; exit 1'
+  start_launch atmosphere --grace-period 100ms -- sleep 1000
+  expect_outcomes 75 '"attempts":\[\{"attempt":1,[^{]*$'
+}
+
+# `drain` should refuse. The launch has a wrong address of ocean-2, and no test of the routes includes its host.
+known_issue_drain_approves_the_stop_of_the_only_relay_that_a_launch_reaches() {
+  sed 's/127.0.0.3/127.0.0.4/' job.toml > launch.toml
+  start_launch ocean --config launch.toml -- ./finalize_ranks
+  wait_for_output 'cannot reach relay ocean-2' cat ocean.log
+  wait_for_output '"launching_sites":\[0\]' sh -c 'farlink status --json | tr -d " \n"'
+  wait_for_output 'It can stop' farlink drain --name ocean-1
+}
+
 # Slurm's commands are mocks. Just after a restart of its controller, the first step fails at once.
 example_keeps_a_node_whose_first_step_is_refused() {
   mkdir mocks nodes-7

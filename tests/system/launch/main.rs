@@ -34,6 +34,8 @@ test_cases!(
     check_counts_a_waiting_launch,
     drain_keeps_the_last_relay_of_a_waiting_launch,
     known_issue_status_shows_the_last_run_beside_a_waiting_launch,
+    known_issue_drain_approves_the_stop_of_the_only_relay_that_a_launch_reaches,
+    preemption_with_a_short_grace_time_asks_for_a_successor,
     example_keeps_a_node_whose_first_step_is_refused,
     bad_usage_is_refused,
     partial_files_and_unequal_intervals_never_mix_attempts,

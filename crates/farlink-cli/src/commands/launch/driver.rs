@@ -27,7 +27,7 @@ use super::relays::RelayClients;
 use super::session::is_signal_ignored;
 use super::summary::AttemptSummary;
 use crate::commands::allocation::{compute_time_left, query_job_end};
-use crate::commands::attempt_lock::{LOCK_FILE_VARIABLES, is_attempt_locked};
+use crate::commands::attempt_lock::{LOCK_FILE_VARIABLES, is_site_locked};
 use crate::commands::operator::escape_controls;
 
 /// The longest delay until the exit of a child or a signal is noticed.
@@ -162,6 +162,8 @@ impl<'a> Driver<'a> {
                         tracing::warn!("attempt {} has failed: {}", summary.attempt, escape_controls(&failure.message));
                         summary.failure = Some(failure.message);
                         self.nodes.request_query();
+                        // A preemption ends the ranks first, and the job after its grace time.
+                        self.job_end.iter_mut().for_each(PeriodicQuery::request_query);
                         self.log_visibility_wait();
                     }
                     Action::Exit(outcome) => return Ok(outcome),
@@ -254,7 +256,7 @@ impl<'a> Driver<'a> {
     }
 
     fn may_be_running(&self, attempt: Attempt) -> bool {
-        is_attempt_locked(&self.lock_paths, self.job.sites[self.site].ranks.clone(), attempt).unwrap_or_else(|error| {
+        is_site_locked(&self.lock_paths, &self.job, self.site, attempt).unwrap_or_else(|error| {
             tracing::warn!("cannot test the locks of attempt {} on {:?}: {error}", attempt.number, self.lock_paths);
             true
         })
