@@ -191,6 +191,11 @@ test_libraries!(postponed_signals_keep_their_semantics, [open_mpi, mpich], |mpi|
     Fixture::new([mpi; 2], "postponed_signals.c", &["-rdynamic"]).expect_success("", &[]);
 });
 
+#[test]
+fn backlog_of_real_time_signals_is_not_queued_again() {
+    Fixture::new([Mpi::OpenMpi; 2], "signal_backlog.c", &["-rdynamic"]).expect_success("", &[]);
+}
+
 /// They should run in the order in which they were queued.
 #[test]
 fn known_issue_real_time_signals_that_interrupt_a_send_run_out_of_order() {

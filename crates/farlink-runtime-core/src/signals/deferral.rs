@@ -129,14 +129,13 @@ pub fn store_or_handle_signal(
     let find_state = |key| unsafe { libc::pthread_getspecific(key).cast::<ThreadState>().as_ref() };
     let state = STATE_KEY.get().copied().flatten().and_then(find_state);
     let Some(state) = state.filter(|state| state.is_deferring.load(Relaxed)) else { return handler() };
-    let Some(info) = deferrable_signal else {
-        // The handler may leave by a jump. The stored signals stay, because the interrupted code may hold a lock.
+    // A nested handler must not raise an entry that is incomplete, or whose action is not yet prepared.
+    let store_signal = |info| super::run_with_blocked_signals(|| state.store_signal(info).then(prepare_redelivery));
+    if deferrable_signal.and_then(store_signal).is_none() {
+        // The handler may leave by a jump. The stored signals stay, because the interrupted code may hold a lock, and
+        // because a backlog in the kernel would refill the table for each handler that runs.
         state.is_deferring.store(false, SeqCst);
         handler();
-        return state.is_deferring.store(true, SeqCst);
-    };
-    // A nested handler must not raise an entry that is incomplete, or whose action is not yet prepared.
-    if super::run_with_blocked_signals(|| state.store_signal(info).then(prepare_redelivery)).is_none() {
-        state.run_in_mode(false, handler);
+        state.is_deferring.store(true, SeqCst);
     }
 }
