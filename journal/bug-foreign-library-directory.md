@@ -12,7 +12,7 @@ must have the user's name and no other member, and the directory no access contr
 testbed's directory, which hold executables too, get the same check.
 
 Refusing every other owner was the first idea. It would refuse `/tmp` in every user namespace, where the host's root appears as the overflow
-user, like any other unmapped user. There that owner is accepted, and `docs/security.md` says so.
+user, like any other unmapped user. There that owner is accepted, and `docs/security.md` says so. [A job file no longer has that exception](bug-unmapped-owner.md).
 
 **Cost.** A `TMPDIR` below a directory of another account, such as a project's owner, is now refused.
 

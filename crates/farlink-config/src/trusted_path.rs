@@ -20,7 +20,7 @@ fn check_ancestors_for_user(directory: &Path, user_id: Uid) -> io::Result<()> {
         let metadata = ancestor.metadata()?;
         let (owner, mode) = (metadata.uid(), Mode::from_raw_mode(metadata.mode()));
         // The owner can change the mode, and is exempt from the sticky bit.
-        if !is_trusted_owner(owner, user_id)
+        if !(is_trusted_owner(owner, user_id) || is_unmapped_user(owner))
             || (!mode.contains(Mode::SVTX) && permits_other_writers(ancestor, &metadata, user_id))
         {
             let (path, mode) = (ancestor.display(), mode.as_raw_mode());
@@ -33,12 +33,14 @@ fn check_ancestors_for_user(directory: &Path, user_id: Uid) -> io::Result<()> {
 }
 
 /// Returns whether a user other than this one and root can write the file at `path`, which has `metadata`.
+///
+/// An unmapped owner may be any user. Unlike the directories above it, a file can be replaced by a copy.
 pub(crate) fn is_writable_by_others(path: &Path, metadata: &Metadata) -> bool {
     !is_trusted_owner(metadata.uid(), geteuid()) || permits_other_writers(path, metadata, geteuid())
 }
 
 fn is_trusted_owner(owner: u32, user_id: Uid) -> bool {
-    owner == 0 || owner == user_id.as_raw() || is_unmapped_user(owner)
+    owner == 0 || owner == user_id.as_raw()
 }
 
 fn permits_other_writers(path: &Path, metadata: &Metadata, user_id: Uid) -> bool {
@@ -81,8 +83,41 @@ fn has_named_writer(directory: &Path) -> bool {
 #[cfg(test)]
 mod tests {
     use std::os::unix::fs::PermissionsExt;
+    use std::process::Command;
 
     use super::*;
+
+    /// Runs the calling test again in a user namespace, where `check_path` gets a directory with an unmapped owner.
+    fn run_with_unmapped_owner(check_path: impl FnOnce(&Path)) {
+        const PATH_VARIABLE: &str = "FARLINK_TEST_UNMAPPED_PATH";
+        if let Some(path) = std::env::var_os(PATH_VARIABLE) {
+            assert!(is_unmapped_user(fs::metadata(&path).unwrap().uid()));
+            return check_path(path.as_ref());
+        }
+        let directory = tempfile::tempdir().unwrap();
+        // Only root can give a directory away. The namespace of any other user does not map root.
+        let path = if geteuid().is_root() {
+            std::os::unix::fs::chown(&directory, Some(12345), None).unwrap();
+            directory.path().canonicalize().unwrap()
+        } else {
+            "/".into()
+        };
+        let mut command = Command::new("unshare");
+        command.arg("--map-root-user").arg(std::env::current_exe().unwrap()).env(PATH_VARIABLE, path);
+        let output = command.args(["--exact", std::thread::current().name().unwrap()]).output().unwrap();
+        assert!(String::from_utf8_lossy(&output.stdout).contains(" 1 passed"), "{output:?}");
+    }
+
+    #[test]
+    fn unmapped_owner_of_a_file_is_another_user() {
+        run_with_unmapped_owner(|path| assert!(is_writable_by_others(path, &path.metadata().unwrap())));
+    }
+
+    /// Only the directories of the host's root should be accepted, but every unmapped owner has the same id.
+    #[test]
+    fn known_issue_unmapped_owner_of_an_ancestor_counts_as_root() {
+        run_with_unmapped_owner(|path| check_ancestors(path).unwrap());
+    }
 
     #[test]
     fn access_control_list_is_refused_only_if_another_user_may_write() {
