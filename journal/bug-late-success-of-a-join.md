@@ -10,7 +10,7 @@
 
 **Rejected, and not built.** Backdating the local path's timeouts would keep a success that is useless, and would exclude peers that it has never dialed.
 
-**Cost.** The history checker accepts a further kind of failed join: one that names its own rank, after an outage that justifies an error between that rank and another.
+**Cost.** The history checker accepts a further kind of failed join: one that names its own rank, after an outage of that rank, or of its site's relays or links, for `failure_timeout` within the join.
 
 **Limit.** If `join_timeout` expires first, a committed join still succeeds then, because the outage may end within `failure_timeout`.
 

@@ -122,7 +122,7 @@ A generated seed has 2 to 4 sites, up to 7 ranks and 4 relays a site, any `attac
 random subset of the operation kinds and fault kinds, and often budgets small enough to force deferral. Its `failure_timeout` is
 1 s to 10 min, and at least 30 s in half of the seeds. Slowdowns reach the least rate that the guarantees cover. Fault durations
 cluster on both sides of the timeout, and gaps between faults just above the shortest that separates them.
-Ranks have a [label](../docs/operations.md#labels) only if the scenario restarts one during the join.
+Ranks have a [label](../docs/operations.md#labels) only if the scenario restarts one during the join. With `expect = "either"`, odd seeds have none even then.
 
 ## The checker's allowances
 

@@ -47,4 +47,45 @@ The new cases for the memory limit, UDP loss and the QUIC windows failed with th
 | --- | --- |
 | 57798cc5 | `program_with_a_later_nonzero_status_is_not_killed_under_mpich` |
 | e0ac04d7 | `rank_that_computes_for_100_ms_in_each_step_is_late` |
+| 1ca18353 | The second test of overtaking, as its row says |
+| 3ad2220a, e4670050, 82a1a054 | A rank that restarts after its site's commit is dated by its own start: `failed_start_justifies_no_join_error_of_a_rank_that_is_restarted_long_after_it` |
+| e47c266d, daf66b5c, 6b5758a5 | The odd seeds of a scenario with `expect = "either"`, and so of every generated one, have no label: `restart_of_a_rank_during_the_join_fails_the_other_site_only_without_a_label` |
+| b72439bb | The delay is now the parameter `late_kill`, and `direct_transfer_that_the_library_never_completes_fails_the_job` accepts no success |
 | e12825b6, 5256c797 | `plugin_with_deep_binding_may_unload_a_library_with_stubs`, `dlclose_returns_while_loads_keep_failing` |
+
+With two restarts and no label, 1 of 500 seeds gets a violation that is the checker's: one site has committed, and the other fails for that site's killed rank. The rule accepts no commit at either site, and stays that strict.
+
+## The other rows, checked again
+
+A second independent review checked these at 7fc6cecd. It wrote none of the changes.
+
+| Row | Verdict | Evidence |
+| --- | --- | --- |
+| 3e252809, 2be25c11 | As strict for CI; **weaker** for other scenarios | The counts of faults and delays matter only where a relay's share exceeds 60 MB in flight. CI's scenarios at 100 Gbps have at most one fault and no delay, so their limit is that of concurrent faults. A generated seed at 10 Gbps can exceed that share with a long round trip, a delay or three sites |
+| 160b2960, 2be25c11 | **Weaker**, and stays | The rank sizes its buffer from a measurement, so an exact limit would fail correct runs. With a given `send_buffer`, the limit is exact |
+| e4e4876e | **Weaker**, and stays; the bug did not show | 24 of 24 runs passed, as four copies on three cores of a busy machine. A variant with its own load would depend on the scheduler. The detector's overload has deterministic tests in `farlink-local/src/simulation/overload.rs` |
+| 207755f9 | Covered in the simulator | A real variant has several legal outcomes. The restart without a label now meets each stage of the join, where the checker refuses a hang |
+| dd26c771 | Covered without a coupler | `scenarios::relay_kill` and `two_relays_killed` are permanent kills at 40% of an exchange, and require resends. A coupler reports no progress that could trigger one |
+| 2432ee01 | Not read again | As above |
+| ca38772b | As strict for an overflow; **weaker** by design otherwise | Without the call of `handle_overflow`, all four seeds of `short_queue_costs_little_after_the_first_exchange` fail. The count of restarts is asserted exactly |
+| Drains that resend nothing | Independent of their seeds | Seeds 101 to 150 of the four drain scenarios resent nothing in 200 simulated runs |
+| `default_settings_fill_100_gbps`, and after a drain | Independent of their seeds | Seeds 3 to 14 exceed the floor by 21 to 42 ms and 19 to 42 ms, against limits of 50 and 70 |
+| 65fbe1a2 | **Weaker**, and stays | The limit is now 920 probes a minute against 240 without a delay, which the design implies. Under the default timeout, a further test allows only a tenth more |
+
+## Changes from 438265d8 to 7fc6cecd, and two earlier ones
+
+| Test or rule | Verdict | Reason |
+| --- | --- | --- |
+| The checker's rule for an unconfirmed join | Restored | A kill or pause of any peer justified it. It now needs an outage of that rank, or of its site's relays or links, for `failure_timeout` within the join: `unconfirmed_join_requires_an_outage_of_that_rank_or_its_site`. 13,200 simulated joins with a fault near the commit pass |
+| `wait_for_the_other_ranks_ends_after_the_checkpoint_timeout` | Restored | Its 6 s equalled `failure_timeout` + 3 s. It now has 9 s, and checks the announced time and a lower bound. It fails if `exec` ignores `checkpoint_timeout` |
+| `native_channel.rs` and its program | Stricter, with one input less | A success is no longer accepted, and a returned receive must leave its buffer unchanged. The loss of long segments in both directions no longer runs; it accepted both outcomes. The two known issues of a hang would pass for any other hang too |
+| The disconnect after a failure | **Weaker**, as is the product | Its fix was undone, because it lost a late sender's message. The case is a known issue again, under MPICH only, and a new test under both libraries requires that message |
+| `queued_signals.c` | **Weaker**, as is the product | The order is a known issue again. The check of `si_code` had gone with it, and is back in `signal_backlog.c`, which also requires each value once |
+| `every_small_family_keeps_its_promises_with_udp` | As strict | The same seeds and scenarios run on at most 12 threads |
+| `startup_does_not_overflow_a_queue_of_one_round_trip` | As strict, but **passes by its seeds** | The helper has the same scenario, counter and 32 seeds. At one overflow in 80, a change of the timing fails it about one time in three |
+| `relay_has_a_lan_thread_for_each_bulk_thread_up_to_four` | As strict | The helper has the same condition |
+| `signaled_launcher.c` | As strict | With four ranks, the same ranks wait and exit with the same statuses. A signal for a wrong process would leave them waiting |
+| The simulation of campaigns | As strict | Only the new test cuts a pair of sites. No seed draws another number |
+| `check --offline` with a small `relay_memory` | Stricter | It must now refuse the value with the relay's message. The other two commands are unchanged |
+| `loss_does_not_delay_control_messages_by_a_congestion_window` | Stricter than at 438265d8 | It has twice the seeds, lower limits, and one for each run. The original 1% for each run is a known issue |
+| `join_of_a_rank_that_is_cut_off_succeeds_at_once_or_fails` | As strict | It negates the known issue at the same 50 steps |

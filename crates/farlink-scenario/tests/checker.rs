@@ -374,6 +374,35 @@ fn failed_start_justifies_no_join_error_of_a_later_launch() {
 }
 
 #[test]
+fn failed_start_justifies_no_join_error_of_a_rank_that_is_restarted_long_after_it() {
+    for (begin, is_spurious) in [(19.0, false), (30.0, true)] {
+        let failure = Outcome::Failed { cause: FailureCause::Rank(1), message: String::new() };
+        let recording = create_failed_start(20.0).clear_other_outcomes();
+        let recording = recording.replace_join(4, 0.0, Some((0.5, Outcome::Done)));
+        assert_spurious_join_error(recording.replace_join(5, begin, Some((31.0, failure))), is_spurious);
+    }
+}
+
+#[test]
+fn unconfirmed_join_requires_an_outage_of_that_rank_or_its_site() {
+    let create_recording = || Recording::create_failed_join(5, FailureCause::Rank(5), 12.0).clear_other_outcomes();
+    let cut_lan = |ranks| Fault::Lan { target: Target::Node(ranks), effect: LanEffect::Cut };
+    for (fault, begin, is_spurious) in [
+        (cut_lan(5..6), 1.0, false),
+        (cut_lan(5..6), 2.1, true),
+        (cut_lan(6..7), 1.0, true),
+        (Fault::Kill(Target::Rank(1)), 1.0, true),
+        (Fault::Kill(Target::Rank(6)), 1.0, true),
+        (Fault::Pause(Target::Rank(6)), 1.0, true),
+    ] {
+        assert_spurious_join_error(create_recording().add_fault(fault, begin, None), is_spurious);
+    }
+    let kill_relay = |recording: Recording, relay| recording.add_fault(Fault::Kill(Target::Relay(relay)), 1.0, None);
+    assert_spurious_join_error(kill_relay(create_recording(), 2), true);
+    assert_spurious_join_error(kill_relay(kill_relay(create_recording(), 2), 3), false);
+}
+
+#[test]
 fn only_the_loss_of_every_gateway_is_a_cut() {
     let kill_one = || Recording::new().add_fault(Fault::Kill(Target::Gateway(0)), 1.0, None).add_failure(0, LINK, 13.0);
     kill_one().assert_violations(&[Promise::NoSpuriousErrors]);

@@ -153,6 +153,24 @@ fn drains_resend_nothing_and_a_slow_link_almost_nothing() {
     }
 }
 
+/// The restart meets each stage of the join. Only the even seeds have a label.
+#[test]
+fn restart_of_a_rank_during_the_join_fails_the_other_site_only_without_a_label() {
+    let text = r#"expect = "either"
+        failure_timeout = "3s"
+        join_timeout = "20s"
+        site = [{ name = "a", ranks = 3 }, { name = "b", ranks = 3 }]
+        link.rate = "100 Mbps"
+        operations = { messages = 20, duration = "1s" }
+        fault = [{ action = "restart", rank = 1, from_launch = true, random_delay = "500ms" }]"#;
+    let has_failed_start = |seed: &u64| {
+        let error = simulate_text(*seed, text).check.first_error;
+        error.is_some_and(|error| error.contains("waited for one that has failed"))
+    };
+    let seeds = Vec::from_iter((1..=100).filter(has_failed_start));
+    assert!(!seeds.is_empty() && seeds.iter().all(|seed| seed % 2 == 1), "{seeds:?}");
+}
+
 /// The rate probes of the first seconds cause resends too, so only those from the stop on count.
 #[test]
 fn stop_of_a_drained_relay_resends_nothing_with_relay_subsets() {

@@ -70,10 +70,14 @@ fn wait_for_the_other_ranks_ends_after_the_checkpoint_timeout() {
     let mut fixture = create_fixture([Mpi::OpenMpi; 2], "unfinalized.c");
     // The arguments are `farlink exec --site SITE --config FILE` and the program.
     let script =
-        r#"{ echo 'checkpoint_timeout = "6s"'; cat "$6"; } > job-$$.toml; exec "${@:1:5}" job-$$.toml "${@:7}""#;
+        r#"{ echo 'checkpoint_timeout = "9s"'; cat "$6"; } > job-$$.toml; exec "${@:1:5}" job-$$.toml "${@:7}""#;
     std::fs::write(fixture.directory.path().join("timeout.sh"), script).unwrap();
     fixture.wrapper = "bash timeout.sh";
+    let start_time = std::time::Instant::now();
     let outcome = fixture.run_program(SHORT_TIMEOUT, &["endless-checkpoint"]);
+    // Without a finalize, the wait would take failure_timeout + 3 s, which is 6 s.
+    assert_eq!(outcome.count_lines("have ended, or after 9s"), 1, "{}", outcome.output);
+    assert!(start_time.elapsed().as_secs() >= 9, "{}", outcome.output);
     assert_eq!(outcome.get_exit_status("atmosphere"), 1, "{}", outcome.output);
 }
 

@@ -121,9 +121,7 @@ impl Checker<'_> {
             }
             // No relay has confirmed the rank's commit.
             FailureCause::Rank(rank) if rank == record.rank => {
-                let mut peers = outages.iter_representatives().filter(|peer| *peer != rank);
-                time - record.begin >= self.scenario.failure_timeout
-                    && peers.any(|peer| outages.get_pair(rank, peer).first_justified_error < time)
+                outages.find_isolation_expiry(rank, record.begin).is_some_and(|expiry| expiry <= time)
             }
             FailureCause::Rank(peer) => {
                 peer == first_rank && outages.get_pair(record.rank, peer).first_justified_error < time
@@ -138,7 +136,10 @@ impl Checker<'_> {
     fn has_awaited_failed_start(&self, record: &Record, peer: u32) -> bool {
         let (time, site_ranks) = (record.get_end(), self.scenario.list_site_ranks());
         let [own_ranks, peer_ranks] = [record.rank, peer].map(|rank| site_ranks[self.outages.get_site(rank)].clone());
-        let first_join = self.joins[own_ranks.start as usize];
+        // A rank that was restarted after a commit of its site has only waited since its own start.
+        let is_same_start = |join: &&Record| !join.has_succeeded() || record.begin <= join.get_end();
+        let first_join =
+            self.joins[own_ranks.start as usize].map(|join| Some(join).filter(is_same_start).unwrap_or(record));
         let mut joins = own_ranks.chain(peer_ranks).filter_map(|rank| self.joins[rank as usize]);
         // A commit before `record.begin` is that of an earlier run, after which this rank was restarted.
         let has_committed = joins.any(|join| join.has_succeeded() && (record.begin..=time).contains(&join.get_end()));

@@ -181,6 +181,17 @@ impl Outages {
         }
     }
 
+    /// Returns when `rank` may first have been without its relays for `failure_timeout` since `start`. Only its own faults
+    /// and those of its site's links count. The latter include the loss of the site's relays.
+    pub fn find_isolation_expiry(&self, rank: u32, start: Duration) -> Option<Duration> {
+        let faults = self.get_rank_faults(rank);
+        let links = self.links[faults.site].iter().map(|link| &link.possible_interruptions);
+        let ranges = links.chain([&faults.pauses, &faults.disconnections]).flat_map(Intervals::iter_ranges);
+        Intervals::merge_ranges(ranges.chain(faults.resolution_delays.clone()), self.max_gap)
+            .intersect_with(&Intervals::merge_ranges([start..NEVER], Duration::ZERO))
+            .find_expiry(self.failure_timeout)
+    }
+
     /// Returns the interruptions of the direction from the site of `source` to that of `destination`.
     pub fn get_link(&self, source: u32, destination: u32) -> &LinkOutages {
         &self.links[self.get_site(source)][self.get_site(destination)]

@@ -5,7 +5,7 @@ use std::time::Duration;
 use farlink_config::RunLabel;
 use farlink_proto::{Demultiplexer, DrainState, RelayEngine};
 use farlink_scenario::{
-    Action, Fault, FaultEntry, FaultRecord, FaultStep, LanEffect, LinkEffect, Phase, Scenario, Target,
+    Action, ExpectedOutcome, Fault, FaultEntry, FaultRecord, FaultStep, LanEffect, LinkEffect, Phase, Scenario, Target,
 };
 
 use super::Simulation;
@@ -188,7 +188,8 @@ impl Simulation<'_> {
 }
 
 /// Returns a label only if `scenario` may restart a rank during the join, because the other sites outlive that failed
-/// start only with a label. All other scenarios join without one, which is the default.
+/// start only with a label. All other scenarios join without one, which is the default, and so do the odd seeds of a
+/// scenario that may fail.
 pub(super) fn choose_label(scenario: &Scenario) -> Option<RunLabel> {
     let is_restart_during_join = |entry: &FaultEntry| {
         let has_end = entry.duration.is_some() || entry.until_exchange.is_some();
@@ -196,7 +197,9 @@ pub(super) fn choose_label(scenario: &Scenario) -> Option<RunLabel> {
             && entry.from_launch == Some(true)
             && (entry.rank.is_some() || entry.node.is_some())
     };
-    scenario.faults.iter().any(is_restart_during_join).then(|| "1".parse().expect("the label is valid"))
+    let may_omit_label = scenario.expect == ExpectedOutcome::Either && scenario.seed % 2 == 1;
+    (scenario.faults.iter().any(is_restart_during_join) && !may_omit_label)
+        .then(|| "1".parse().expect("the label is valid"))
 }
 
 /// Returns whether `faults` kill, and whether they pause, a target that `is_process` accepts.
