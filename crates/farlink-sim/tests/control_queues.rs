@@ -83,6 +83,17 @@ fn stream_beyond_the_control_window_of_its_pair_takes_the_bulk_lane() {
     }
 }
 
+/// Correct: nine messages in ten take about one crossing, which is 123 ms. The 90th percentile is 0.5 to 0.6 s.
+#[test]
+fn known_issue_stream_waits_for_its_control_window_after_the_round_trip_has_risen() {
+    let workload = r#"bytes = "1 GB", pairs = 1, control_messages = 2500, control_bytes = "8 KiB""#;
+    let settings = r#"link.rate = "1 Gbps"
+        fault = [{ action = "delay", delay = "100ms", exchange = 1, progress = 0.2 }]"#;
+    let samples = simulate_exchange(2, 1, settings, workload).measurements.control_latencies;
+    let late_count = samples.iter().filter(|sample| sample.latency > Duration::from_millis(250)).count();
+    assert!(late_count > samples.len() / 10, "{late_count} of {} messages are late", samples.len());
+}
+
 /// The stream of 9.3 Mbps fits the slowed link, but not together with the redundant copies of its inline payloads.
 ///
 /// Correct: under 300 kB are resent.

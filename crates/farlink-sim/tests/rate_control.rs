@@ -159,3 +159,28 @@ fn rate_returns_within_seconds_after_a_short_slow_period() {
         assert!(ratios[1] < 4.5 && ratios[2] < 1.15, "seed {seed}: {ratios:?}");
     });
 }
+
+/// Correct: ratios below 1.2. They are 2.1 to 3.2.
+#[test]
+fn known_issue_queue_of_a_millisecond_slows_the_exchanges() {
+    let ratios = compute_floor_ratios(2, 2, r#"queue = "1ms""#, "");
+    assert!(ratios.iter().sum::<f64>() > 3.0 * 1.5, "{ratios:?}");
+}
+
+/// Correct: ratios below 1.5. They are 4 to 13.
+#[test]
+fn known_issue_loss_of_a_tenth_of_the_packets_slows_the_exchanges() {
+    let ratios = compute_floor_ratios(2, 2, "loss = 0.1, mtu = 1500", "");
+    assert!(ratios.iter().sum::<f64>() > 3.0 * 2.0, "{ratios:?}");
+}
+
+/// Correct: a ratio below 1.5. It is about 5.
+#[test]
+fn known_issue_payload_gets_a_fraction_of_a_link_of_500_kbps() {
+    let text = r#"compression = false
+        site = [{ name = "a", ranks = 2 }, { name = "b", ranks = 2 }]
+        link = { rate = "500 kbps", mtu = 1500 }
+        workload = { exchanges = 2, bytes = "600 kB", pairs = 2, control_messages = 0 }"#;
+    let exchange = &simulate_text(2, text).measurements.exchanges[1];
+    assert!(exchange.duration.unwrap() > 3 * exchange.floor, "{exchange:?}");
+}

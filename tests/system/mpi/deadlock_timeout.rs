@@ -107,3 +107,14 @@ fn known_issue_deadlock_on_two_non_blocking_duplicates_is_not_reported() {
 fn known_issue_deadlock_without_envelope_credit_is_not_reported() {
     expect_failure("envelopes", "the wait has outlasted deadlock_timeout", false);
 }
+
+#[test]
+fn known_issue_deadlock_of_site_local_collectives_with_different_roots_is_not_reported() {
+    expect_failure("other-root", "the wait has outlasted deadlock_timeout", false);
+}
+
+/// The calls should fail at once. Each site waits for a root at the other, so only `deadlock_timeout` ends them.
+#[test]
+fn known_issue_members_that_disagree_on_the_root_wait() {
+    expect_failure("other-spanning-root", "MPI_Bcast", true);
+}

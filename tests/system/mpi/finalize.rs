@@ -369,3 +369,10 @@ test_libraries!(
         assert!(checkpoint_count == 5 && !output.contains("deadlock"), "{output}");
     }
 );
+
+/// The call should succeed, as it does natively. MPICH runs the callback only in the last `MPI_Session_finalize`.
+#[test]
+fn known_issue_spanning_call_fails_in_a_delete_callback_that_a_session_defers() {
+    let outcome = Fixture::new([Mpi::Mpich; 2], "session_callback.c", &[]).run_program("", &[]);
+    assert_eq!(outcome.output.matches("the callback has failed").count(), 4, "{}", outcome.output);
+}

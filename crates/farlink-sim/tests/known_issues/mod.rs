@@ -198,6 +198,21 @@ fn known_issue_overlapping_outages_of_both_lans_give_a_late_error() {
     expect_violation(text, Promise::ErrorsNeverHangs, &["reached no relay", "expected it to complete by 33.850 s"]);
 }
 
+/// Correct: an error by 13.4 s. Five seeds in six have it at 29.4 s.
+#[test]
+fn known_issue_one_way_cut_beside_a_slowed_direction_gives_a_late_error() {
+    let text = r#"failure_timeout = "10s"
+        expect = "either"
+        site = [{ name = "ocean", ranks = 5, relays = 3 }, { name = "atmosphere", ranks = 2, relays = 3 }]
+        link = { rate = "100 Mbps", queue = "20ms" }
+        operations = { messages = 3, duration = "107ms", max_length = "0 B", pairs = 1, synchronous = 1.0 }
+        fault = [
+            { action = "slow", from = "atmosphere", to = "ocean", rate = "1 Mbps", at = "89ms" },
+            { action = "cut", from = "ocean", to = "atmosphere", at = "97ms" },
+        ]"#;
+    expect_violation(text, Promise::ErrorsNeverHangs, &["made no progress", "expected it to complete by 13."]);
+}
+
 /// For two minutes, each relay runs for 0.1 s in every second.
 ///
 /// Correct: the transfer advances whenever they run, also if they never do at the same time.

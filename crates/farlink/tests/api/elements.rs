@@ -89,6 +89,18 @@ fn message_that_ends_inside_a_primitive_is_an_error() {
     });
 }
 
+/// The receive should fail.
+#[test]
+fn known_issue_other_primitives_of_the_same_length_are_received() {
+    run_job(|world| {
+        if world.get_rank() == 0 {
+            PEERS.iter().for_each(|&peer| world.send_message(peer, 0, &[1.5f64]).unwrap());
+        } else if PEERS.contains(&world.get_rank()) {
+            assert_eq!(world.receive_vector::<u64>(0, 0).unwrap().0, [1.5f64.to_bits()]);
+        }
+    });
+}
+
 /// Packing the value 1, unpacking the value 2, and cloning any value panic.
 #[derive(Copy)]
 struct Checked(u64);

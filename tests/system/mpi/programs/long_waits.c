@@ -107,6 +107,10 @@ int main(int argument_count, char **arguments) {
         if (rank == 0) MPI_Bcast(values, 1, MPI_INT, 0, site), MPI_Barrier(site);
         else MPI_Barrier(duplicates[0]);
         CHECK(0);
+    } else if (rank < 2 && IS_MODE("other-root")) {
+        alarm(WAIT_SECONDS), MPI_Bcast(values, 1, MPI_INT, 1 - rank, site), CHECK(0);
+    } else if (IS_MODE("other-spanning-root")) {
+        MPI_Bcast(values, 1, MPI_INT, rank < 2 ? 2 : 0, MPI_COMM_WORLD), CHECK(0);
     } else if (rank < 2 && IS_MODE("other-non-blocking-duplicate")) {
         for (int index = 0; index < 2; index++) MPI_Comm_idup(site, &duplicates[index], requests), MPI_Wait(requests, MPI_STATUS_IGNORE);
         alarm(WAIT_SECONDS), MPI_Barrier(duplicates[rank]), CHECK(0);
