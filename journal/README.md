@@ -141,6 +141,7 @@ Bugs:
 - [Four ways in which a usable link ended a job](bug-false-link-failures.md)
 - [A link that slowed and kept its buffer was declared cut](bug-long-queue-taken-for-a-cut.md)
 - [The evidence of a long queue can be lost or false (open)](bug-queue-evidence-lost-or-false.md)
+- [A one-way cut beside a slowed direction gives a late error (open)](bug-one-way-cut-beside-a-slowed-direction.md)
 - [Short cuts beside paused relays added up to a payload stall](bug-paused-relay-takes-full-size-probes.md)
 - [A payload stall beside many named runs counted as a cut](bug-long-probes-in-a-payload-stall.md)
 - [Pairs did not find the only gateways that passed payload](bug-search-among-stalled-gateways.md)
@@ -368,6 +369,7 @@ Bugs:
 - [The join of a rank that was cut off succeeded after `failure_timeout`](bug-late-success-of-a-join.md)
 - [`exit` after an abort lost buffered output while a thread read a stream](bug-flush-after-abort-waits-for-a-reader.md)
 - [Another user could replace the preloaded library](bug-foreign-library-directory.md)
+- [An unmapped owner counted as root](bug-unmapped-owner.md)
 - [A forked child hid the death of its rank](bug-forked-child-hides-exit.md)
 - [A forked child kept its rank's connections to relays](bug-forked-child-keeps-relay-connections.md)
 - [A signal handler inside a cross-site send silenced its rank](bug-handler-inside-send.md)
@@ -384,6 +386,7 @@ Bugs:
 - [A program without the preload and the guard runs within its site](bug-run-without-the-guard.md)
 - [`status` discarded the failure of one rank's script](bug-script-failure-discarded.md)
 - [Postponed real-time signals run out of order](bug-real-time-signals-out-of-order.md)
+- [A backlog of real-time signals stalled a rank](bug-signal-backlog.md)
 - [A failed site kept its nodes for `checkpoint_timeout` after a restart of its relays](bug-wait-after-a-relay-restart.md)
 - [A signal by name was lost just after the start of `exec`](bug-signal-by-name-at-start.md)
 - [A signal for the session missed a rank under `setsid`](bug-signal-for-session.md)

@@ -61,7 +61,7 @@ A second independent review checked these at 7fc6cecd. It wrote none of the chan
 
 | Row | Verdict | Evidence |
 | --- | --- | --- |
-| 3e252809, 2be25c11 | As strict for CI; **weaker** for other scenarios | The counts of faults and delays matter only where a relay's share exceeds 60 MB in flight. CI's scenarios at 100 Gbps have at most one fault and no delay, so their limit is that of concurrent faults. A generated seed at 10 Gbps can exceed that share with a long round trip, a delay or three sites |
+| 3e252809, 2be25c11 | As strict at 100 Gbps; **weaker** for a few generated seeds | The counts of faults and delays matter only where a relay's share exceeds 60 MB in flight. CI's scenarios at 100 Gbps have at most one fault and no delay, so their limit is that of concurrent faults. A generated seed at 10 Gbps can exceed that share with a long round trip, a delay or three sites |
 | 160b2960, 2be25c11 | **Weaker**, and stays | The rank sizes its buffer from a measurement, so an exact limit would fail correct runs. With a given `send_buffer`, the limit is exact |
 | e4e4876e | **Weaker**, and stays; the bug did not show | 24 of 24 runs passed, as four copies on three cores of a busy machine. A variant with its own load would depend on the scheduler. The detector's overload has deterministic tests in `farlink-local/src/simulation/overload.rs` |
 | 207755f9 | Covered in the simulator | A real variant has several legal outcomes. The restart without a label now meets each stage of the join, where the checker refuses a hang |
