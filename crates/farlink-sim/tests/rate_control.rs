@@ -174,6 +174,14 @@ fn known_issue_loss_of_a_tenth_of_the_packets_slows_the_exchanges() {
     assert!(ratios.iter().sum::<f64>() > 3.0 * 2.0, "{ratios:?}");
 }
 
+/// Correct: ratios of about 2, for half of the link. They are 10.7.
+#[test]
+fn known_issue_traffic_that_fills_the_queue_leaves_a_small_share() {
+    let fault = r#"{ action = "competing_traffic", rate = "600 Mbps", from_launch = true }"#;
+    let ratios = compute_floor_ratios(2, 2, "mtu = 9000", fault);
+    assert!(ratios.iter().sum::<f64>() > 3.0 * 4.0, "{ratios:?}");
+}
+
 /// Correct: a ratio below 1.5. It is about 5.
 #[test]
 fn known_issue_payload_gets_a_fraction_of_a_link_of_500_kbps() {
