@@ -459,6 +459,7 @@ Bugs:
 - [A site that only polled after a failure kept its nodes](bug-waiting-site-has-no-limit.md)
 - [A rank that worked between polls was killed `failure_timeout` after another had finalized](bug-polling-rank-taken-for-passive.md)
 - [A rank that wrote a file between its polls counted as waiting](bug-file-writes-taken-for-polling.md)
+- [A rank that polled for one-sided requests counted as waiting](bug-one-sided-requests-taken-for-polling.md)
 - [Some native waits held a failed site without a limit](bug-untracked-waits-hold-a-site.md)
 
 ## Collectives and datatypes

@@ -54,5 +54,5 @@ Counting only the sockets between the two ranks would miss a library whose peers
 
 **Still open.** A library on InfiniBand or a similar network has no sockets, so a backlog of over `failure_timeout` still ends the job: `known_issue_direct_transfer_behind_traffic_without_tcp_sockets_fails_its_pair`. With the default of 10 minutes, that is 750 GB at 10 Gbps.
 
-**Tests.** `native_channel::direct_transfer_waits_behind_a_slow_native_message` paces the library's sockets, and fails without the fix, unless the ranks have too little processor time to count as polling. `timeout_of_a_direct_transfer_starts_when_the_other_traffic_of_its_library_ends` and
+**Tests.** `native_channel::direct_transfer_waits_behind_a_slow_native_message` paces the library's sockets, and fails without the fix. `timeout_of_a_direct_transfer_starts_when_the_other_traffic_of_its_library_ends` and
 `rank_timeout_does_not_apply_to_a_direct_transfer` simulate the times. `other_traffic_does_not_hide_a_stalled_socket_of_the_library` covers the second limit.

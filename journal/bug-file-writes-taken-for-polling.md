@@ -6,7 +6,7 @@
 
 **Cause.** The library did not export those functions, so it saw only the polls.
 
-**Fix.** Each blocking read or write of a file, and each unlock or flush of a window, counts as progress. `MPI_Put` and `MPI_Get` stay native, since one of those calls must follow.
+**Fix.** Each blocking read or write of a file, and each unlock or flush of a window, counts as progress. `MPI_Put` and `MPI_Get` stay native, since one of those calls must follow; [their forms with a request](bug-one-sided-requests-taken-for-polling.md) do not.
 
 **Cost.** Those calls pass through the library; the time was not measured. Each thread's table of totals has 448 entries instead of 384. A loop that reads a remote flag with `MPI_Win_flush` has no limit, with or without polls.
 

@@ -69,6 +69,11 @@ test_libraries!(rank_that_accesses_a_file_or_a_window_between_its_polls_keeps_it
     }
 });
 
+test_libraries!(rank_that_polls_for_one_sided_requests_keeps_its_site, [open_mpi, mpich], |mpi| {
+    let (outcome, checkpoint_count) = run_program(mpi, "abandoned_site.c", "polled-window-requests", true);
+    assert!(checkpoint_count == 2 && !outcome.output.contains("deadlock"), "{}", outcome.output);
+});
+
 #[test]
 fn polling_rank_has_checkpoint_timeout_after_another_rank_has_finalized() {
     let mut fixture = Fixture::new([Mpi::Mpich; 2], "abandoned_site.c", &[]);

@@ -92,6 +92,19 @@ int main(int argument_count, char **arguments) {
         }
         return MPI_File_close(&file), MPI_Win_free(&window), write_checkpoint(), MPI_Barrier(site), MPI_Finalize(), 0;
     }
+    if (IS_MODE("polled-window-requests")) {
+        MPI_Request window_request;
+        MPI_Win_lock_all(0, window);
+        for (int step = 0, result; step < 80; step++, usleep(100000)) {
+            if (step % 4 == 0) MPI_Rput(&step, 1, MPI_INT, 1 - rank, 0, 1, MPI_INT, window, &window_request);
+            if (step % 4 == 1) MPI_Rget(&result, 1, MPI_INT, 1 - rank, 8, 1, MPI_INT, window, &window_request);
+            if (step % 4 == 2) MPI_Raccumulate(&step, 1, MPI_INT, 1 - rank, 12, 1, MPI_INT, MPI_REPLACE, window, &window_request);
+            if (step % 4 == 3) MPI_Rget_accumulate(&step, 1, MPI_INT, &result, 1, MPI_INT, 1 - rank, 12, 1, MPI_INT, MPI_REPLACE, window, &window_request);
+            for (int flag = 0; !flag;) CHECK(MPI_Test(&window_request, &flag, MPI_STATUS_IGNORE) == MPI_SUCCESS);
+            CHECK(step % 4 != 3 || result == step - 1);
+        }
+        return MPI_Win_unlock_all(window), MPI_Win_free(&window), write_checkpoint(), MPI_Barrier(site), MPI_Finalize(), 0;
+    }
     if (strncmp(arguments[1], "native-", 7) == 0) {
         /* Rank 1 omits the call that matches that of rank 0. */
         MPI_Group group;
