@@ -120,3 +120,38 @@ fn pause_of_the_relays_during_a_small_test_does_not_postpone_the_fallback() {
         ]"#;
     run_seeds(60, |seed| _ = simulate_text(seed, text));
 }
+
+/// Cuts the link for almost `timeout_seconds` at `cut_milliseconds`, after the gateways' LANs have begun to drop large packets.
+fn simulate_cut_after_black_hole(seed: u64, timeout_seconds: u64, cut_milliseconds: u64) {
+    let text = format!(
+        r#"failure_timeout = "{timeout_seconds}s"
+        attachment = "shared"
+        expect = "survives"
+        site = [
+            {{ name = "ocean", ranks = 8, ranks_per_node = 4, relays = 2 }},
+            {{ name = "atmosphere", ranks = 8, ranks_per_node = 4, relays = 2 }},
+        ]
+        link = {{ rate = "1 Gbps", round_trip = "45ms" }}
+        operations = {{ messages = 2000, duration = "8s", max_length = "8 kB" }}
+        fault = [
+            {{ action = "lan_mtu", gateway = "all", max_packet_size = 1280, at = "1s" }},
+            {{ action = "cut", at = "{cut_milliseconds}ms", duration = "{}ms" }},
+        ]"#,
+        1000 * timeout_seconds - 100
+    );
+    simulate_text(seed, &text);
+}
+
+/// The other site learns no newer heard time during the cut, so the black hole must not silence the ranks for seconds.
+#[test]
+fn black_hole_behind_a_forwarder_does_not_add_to_a_following_cut() {
+    for cut_milliseconds in (1500..=5000).step_by(250) {
+        run_seeds(2, |seed| simulate_cut_after_black_hole(seed, 10, cut_milliseconds));
+    }
+}
+
+/// With this timeout, the trunk is replaced after 250 ms of silence, but each pushed status restarts that silence.
+#[test]
+fn black_hole_behind_a_forwarder_does_not_add_to_a_cut_with_a_short_timeout() {
+    run_seeds(16, |seed| simulate_cut_after_black_hole(seed, 5, 3500));
+}

@@ -60,6 +60,8 @@ struct Trunk {
     shared_frame: Option<Frame>,
     /// Whether a rank has closed its channel since the last hello.
     has_lost_channel: bool,
+    /// Since when a heartbeat has had no answer. Unlike the dialer's silence, it outlasts a pushed status.
+    unanswered_since: Option<Time>,
 }
 
 /// The engine of a node's forwarder. It accepts the connections of ranks, and dials the relays that they name.
@@ -69,6 +71,8 @@ pub struct ForwarderEngine {
     trunks: Vec<Trunk>,
     /// [`SILENCE_TIMEOUT`], or more if there is time to wait.
     silence_timeout: Duration,
+    /// How long a heartbeat waits for its answer before the path is tested.
+    path_test_delay: Duration,
     batch_delay: Duration,
     next_timeout: Option<Time>,
     next_notice_time: Option<Time>,
@@ -92,6 +96,7 @@ impl ForwarderEngine {
                 next_acknowledgment_time,
                 shared_frame,
                 has_lost_channel: false,
+                unanswered_since: None,
             }
         };
         let trunks = job.sites[site]
@@ -107,6 +112,7 @@ impl ForwarderEngine {
             table: ConnectionTable::default(),
             trunks: trunks.collect(),
             silence_timeout,
+            path_test_delay: SILENCE_TIMEOUT + compute_load_allowance(job, site),
             batch_delay: compute_batch_delay(job, site),
             next_timeout: None,
             next_notice_time: None,
@@ -176,6 +182,19 @@ impl ForwarderEngine {
         self.schedule_timeout(dial_time);
     }
 
+    /// Requests a test of the path once an answer is late. The heartbeats of all channels wait behind a large packet that the
+    /// LAN drops, and that silence would add to a following cut of the link. So the test does not wait for `silence_timeout`.
+    ///
+    /// This needs no timer, because that of the notices runs while a channel waits.
+    fn check_path(&mut self, now: Time, index: usize) {
+        let trunk = &self.trunks[index];
+        let is_late = trunk.unanswered_since.is_some_and(|time| time + self.path_test_delay <= now);
+        // The replacement of a suspected trunk starts a test too. Until it connects, a test would only add half-open connections.
+        if is_late && !trunk.waiting_channels.is_empty() && !trunk.dialer.is_suspected() {
+            self.table.push_action(Action::SuspectPath { relay: trunk.relay });
+        }
+    }
+
     fn forward_to_relay(&mut self, now: Time, index: usize, channel: ConnectionId, mut frame: Frame) {
         let trunk = &mut self.trunks[index];
         let Some(connection) = trunk.dialer.established else { return };
@@ -193,6 +212,7 @@ impl ForwarderEngine {
             if !is_heartbeat(&frame) {
                 return self.add_to_batch(now, index, frame, time);
             }
+            trunk.unanswered_since.get_or_insert(now);
             if !trunk.waiting_channels.insert(channel) {
                 return state.held_heartbeat = Some(frame);
             }
@@ -238,6 +258,9 @@ impl ForwarderEngine {
                 let connection = ConnectionId(std::mem::take(&mut frame.hop_sequence));
                 let Some(channel) = trunk.channels.get_mut(&connection) else { return };
                 let is_answer = !frame.is_routed && trunk.waiting_channels.remove(&connection);
+                if trunk.unanswered_since.is_some() && !frame.is_routed && !is_pushed_status(&frame) {
+                    trunk.unanswered_since = (!trunk.waiting_channels.is_empty()).then_some(now);
+                }
                 let heartbeat = channel.held_heartbeat.take_if(|_| is_answer);
                 // A later status replaces a dropped one.
                 let limit = if trunk.lane == Lane::Control { RANK_QUEUE_LIMIT } else { u64::MAX };
@@ -277,6 +300,7 @@ impl ForwarderEngine {
                 trunk.dialer.handle_failure(now, &mut self.table, connection, ConnectError::Timeout);
             }
             (trunk.batch, trunk.flush_time, trunk.shared_frame) = (Vec::new(), None, None);
+            trunk.unanswered_since = None;
             let open = trunk.channels.extract_if(.., |_, channel| channel.hello.is_none());
             open.for_each(|(connection, _)| self.table.close_connection(connection));
             trunk.waiting_channels = trunk.channels.keys().copied().collect();
@@ -402,6 +426,7 @@ impl Engine for ForwarderEngine {
                 _ => self.flush_batch(now, index),
             }
             self.open_channels(now, index);
+            self.check_path(now, index);
         }
     }
 

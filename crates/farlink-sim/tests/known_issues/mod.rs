@@ -426,25 +426,3 @@ fn known_issue_black_hole_on_an_idle_path_delays_the_next_exchange() {
     assert!(measure_exchange(text) < 500);
     assert!(measure_exchange(&format!("{text}\n{fault}")) > 1500);
 }
-
-/// The forwarder's trunk stalls behind a large frame, and the other site learns no newer heard time during the cut.
-///
-/// Correct: each fault only delays. Most seeds have the error.
-#[test]
-fn known_issue_black_hole_behind_a_forwarder_adds_to_a_following_cut() {
-    let text = r#"failure_timeout = "10s"
-        attachment = "shared"
-        site = [
-            { name = "ocean", ranks = 8, ranks_per_node = 4, relays = 2 },
-            { name = "atmosphere", ranks = 8, ranks_per_node = 4, relays = 2 },
-        ]
-        link = { rate = "1 Gbps", round_trip = "45ms" }
-        operations = { messages = 2000, duration = "8s", max_length = "8 kB" }
-        fault = [
-            { action = "lan_mtu", gateway = "all", max_packet_size = 1280, at = "1s" },
-            { action = "cut", at = "3500ms", duration = "9900ms" },
-        ]"#;
-    let has_symptom =
-        |seed| simulate_seed(seed, text).check.first_error.is_some_and(|error| error.contains("no relay heard"));
-    assert!((1..16).any(has_symptom), "no seed has the error");
-}
