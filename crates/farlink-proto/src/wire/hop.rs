@@ -431,6 +431,8 @@ pub(crate) enum DeliveryState {
     Slow,
     /// The relay hears none of them, as after the loss of its LAN.
     Isolated,
+    /// It hears none of its siblings either, which slow ranks cannot cause. The frames that it holds are probably lost.
+    WithoutLan,
 }
 
 impl PeerHeartbeat {

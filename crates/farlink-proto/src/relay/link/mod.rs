@@ -54,7 +54,7 @@ use super::siblings::Siblings;
 use super::succession::SuccessorProbes;
 use super::timers::Timer;
 use crate::wire::handshake::{RelayIdentity, decode_answer};
-use crate::wire::hop::{PeerHeartbeat, PeerMessage, RouteMessage, SlotReports};
+use crate::wire::hop::{DeliveryState, PeerHeartbeat, PeerMessage, RouteMessage, SlotReports};
 use crate::wire::routed::{JOIN_RUN_ID, PROBING_FAILURE_COUNT, Route};
 use crate::{Action, ConnectError, ConnectionId, Frame, Lane, Refusal, Time, TransportSample, WireError};
 
@@ -428,6 +428,14 @@ impl SiteLink {
         let (send_time, input_age) = (heartbeat.timestamp.get_send_time(now), heartbeat.get_bulk_input_age());
         self.echo_time = self.echo_time.max(heartbeat.echo_time.unwrap_or_default().min(now));
         self.peer_overflow_time = self.peer_overflow_time.max(heartbeat.is_overflowing.then_some(now));
+        // The peer's ranks stay reachable through another one, so no change of the routes tells their senders of the loss.
+        let is_alternative = |(other_index, other): (usize, &Peer)| other_index != index && other.is_live();
+        if heartbeat.delivery_state == DeliveryState::WithoutLan
+            && !self.peers[index].has_lost_lan()
+            && self.peers.iter().enumerate().any(is_alternative)
+        {
+            context.record_disruption();
+        }
         let peer = &mut self.peers[index];
         let confirmation = peer.handle_heartbeat(now, context, &self.estimate, heartbeat)?;
         // A one-way time would rest on the peer's estimate of this clock, which a queue biases toward a faster link.
