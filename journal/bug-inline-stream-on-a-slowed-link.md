@@ -6,7 +6,7 @@
 
 **Cause.** The inline budget is a twentieth of the estimated capacity, and only a backlog of bulk frames lowers that estimate. So every payload stayed inline, with its redundant copy.
 
-**Attempt.** `CongestionMeter` watches periods of 250 ms. If every heartbeat of one had a queue of over 10 ms, while the control lane sent more than the bulk lane, the relay reports the rate that it has sent
+**Fix.** `CongestionMeter` watches periods of 250 ms. If every heartbeat of one had a queue of over 10 ms, while the control lane sent more than the bulk lane, the relay reports the rate that it has sent
 as a limit of the capacity. Only the inline budget uses it. It doubles every 10 s, and rises at once to what the bulk lane delivers.
 
 Resent megabytes of a stream of 47 MB in 40 s, simulated, for six seeds:
@@ -26,8 +26,6 @@ From the code: its bursts leave at the former rate, and without a backlog no que
 **Rejected, by reasoning.** Lowering the estimate itself, or repeating the warm-up. A foreign queue or a busy host would then shrink every control window, or start seconds of padding.
 A wrong limit only moves payloads to the bulk lane.
 
-**Undone.** With this change and those of the [grants](bug-low-rate-with-late-ranks.md) and the [forwarder](bug-black-hole-before-a-cut.md), two tests of the simulator failed that pass without them: 3 of 400 seeds of `repeated-carrier-loss` ended with an error (none without),
-and seed 1 of `100gbps-rare-loss` exceeded its floor by 341 ms instead of 154. Which change causes which was not isolated.
-The history has the code in the commit "Regain the rate beside late ranks, and limit inline payloads on a slowed link".
+**Undone once,** together with a change of the [forwarder](bug-black-hole-before-a-cut.md), because two tests of the simulator failed. That change alone caused both failures.
 
-**Tests.** `known_issue_inline_stream_keeps_overflowing_a_link_that_has_slowed` and `known_issue_light_stream_keeps_overflowing_the_short_queue_of_a_slowed_link`.
+**Tests.** `inline_stream_does_not_keep_overflowing_a_link_that_has_slowed`, and for the remainder `known_issue_light_stream_keeps_overflowing_the_short_queue_of_a_slowed_link`.

@@ -30,8 +30,9 @@ Time ÷ floor of three exchanges, simulated with one seed. The link has 400 Mbps
 The exchanges of the last row take 0.26 s, and its first ones went from 1.67 to 1.54–1.81. The later build without this fix took 1.33–1.36, so the fix is not the cause.
 Two seeds do not show whether noise or another change is.
 
-**Undone.** With this change and those of the [inline budget](bug-inline-stream-on-a-slowed-link.md) and the [forwarder](bug-black-hole-before-a-cut.md), two tests of the simulator failed that pass without them: 3 of 400 seeds of `repeated-carrier-loss` ended with an error (none without),
-and seed 1 of `100gbps-rare-loss` exceeded its floor by 341 ms instead of 154. Which change causes which was not isolated.
+**Undone twice.** The first time, two tests of the simulator failed because of a change of the [forwarder](bug-black-hole-before-a-cut.md) alone.
+The second time, this change made seed 9 of `stalls_do_not_add_up_for_a_rank_that_is_cut_off_during_their_gap` end with an early error. Of 600 seeds of that scenario, 2 fail with it and 1 without (seed 544).
+So it probably only selects another trace of a rare, older fault, whose cause is not traced.
 The history has the code in the commit "Regain the rate beside late ranks, and limit inline payloads on a slowed link".
 
 With six seeds, the second exchange at 100 Gbps took 1.08 to 1.30 times the floor, against 1.04 to 1.26 in an earlier build.

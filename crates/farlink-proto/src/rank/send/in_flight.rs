@@ -256,3 +256,37 @@ impl InFlightFrames {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Correct: a frame that is lost on the way to a receiver that answers promptly again is resent within about 1 s.
+    #[test]
+    fn known_issue_unreported_loss_waits_for_the_overload_allowance() {
+        let mut frames = InFlightFrames::new(Duration::from_mins(10));
+        // Returns the timeout of a frame whose acknowledgment takes `delay`.
+        let mut transmit_frame = |seconds, delay: Duration| {
+            let send_time = Time(0) + Duration::from_secs(seconds);
+            let (early_deadline, deadline) =
+                frames.compute_deadlines(send_time, Lane::Bulk, Duration::from_millis(45), false);
+            let number = frames.add_transmission(Transmission {
+                lane: Lane::Bulk,
+                relay_index: Some(0),
+                length: 1000,
+                charge: None,
+                segment_ranges: Vec::new(),
+                notices: Vec::new(),
+                send_time,
+                deadline,
+                early_deadline,
+            });
+            frames.expire_transmissions(send_time + delay, |_| {});
+            frames.acknowledge_transmission(send_time + delay, number).unwrap();
+            deadline - send_time
+        };
+        let timeouts = [(0, 5000), (6, 5000), (12, 5000), (18, 45), (19, 45)]
+            .map(|(seconds, milliseconds)| transmit_frame(seconds, Duration::from_millis(milliseconds)));
+        assert!(timeouts[0] < Duration::from_millis(1100) && timeouts[4] > Duration::from_secs(9), "{timeouts:?}");
+    }
+}
