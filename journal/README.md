@@ -146,6 +146,7 @@ Bugs:
 - [A payload stall beside many named runs counted as a cut](bug-long-probes-in-a-payload-stall.md)
 - [Pairs did not find the only gateways that passed payload](bug-search-among-stalled-gateways.md)
 - [A rank suspended its only route to the other site](bug-suspension-of-the-only-route.md)
+- [A rank suspends its only working route beside a stalled gateway (open)](bug-suspension-beside-a-stalled-gateway.md)
 - [Tests of the segment size displaced the probes between two outages](bug-segment-tests-displace-probes.md)
 - [Rounded heard times could bring an error forward](bug-rounded-times-bring-an-error-forward.md)
 - [Payload stalls added up for a rank that was cut off during their gap](bug-stalls-add-up-across-a-missed-gap.md)

@@ -444,6 +444,7 @@ mod tests {
     use crate::rank::api::RankOptions;
     use crate::rank::connections::RelayConnections;
     use crate::rank::identity::Identity;
+    use crate::rank::membership::stall_watchdog::STALL_MARGIN;
     use crate::rank::timers::Timers;
     use crate::wire::hop::Routes;
 
@@ -471,6 +472,11 @@ mod tests {
     /// Returns whether rank 0 dials relay 0, which reaches all four ranks, just after a repeated stall of its bulk
     /// connection. Relay 1 reaches `other_ranks`. Ranks 2 and 3 are at the other site.
     fn redials_after_repeated_stall(other_ranks: RankSet) -> bool {
+        redials_after_delay(other_ranks, DIAL_INTERVAL)
+    }
+
+    /// Returns the same at `delay` after that stall.
+    fn redials_after_delay(other_ranks: RankSet, delay: Duration) -> bool {
         let mut connections = RelayConnections::new(Identity::for_test(0), &RankOptions::for_test(0));
         connections.begin_run(1);
         for (relay_index, reachable) in [(0..4).into(), other_ranks].into_iter().enumerate() {
@@ -482,7 +488,7 @@ mod tests {
             }
         }
         connections.sessions[0].repeated_stall_time = Some(Time(0));
-        connections.run_timer(Time(0) + DIAL_INTERVAL, &mut Timers::default());
+        connections.run_timer(Time(0) + delay, &mut Timers::default());
         connections.table.has_role(|role| role.relay_index == 0 && role.lane == Lane::Bulk)
     }
 
@@ -492,6 +498,15 @@ mod tests {
         assert!(redials_after_repeated_stall((0..3).into()), "relay 1 does not reach rank 3");
         assert!(!redials_after_repeated_stall((0..4).into()));
         assert!(!redials_after_repeated_stall([0, 2, 3].into_iter().collect()), "rank 1 needs no relay");
+    }
+
+    /// Relay 1 reports these routes also if its wide-area path passes no payload.
+    ///
+    /// Correct: relay 0 is dialed again within `STALL_MARGIN`, so a stall that has ended in time causes no error.
+    #[test]
+    fn known_issue_suspension_of_a_bulk_connection_outlasts_the_stall_margin() {
+        assert!(!redials_after_delay((0..4).into(), STALL_MARGIN));
+        assert!(redials_after_delay((0..4).into(), MAX_BULK_SUSPENSION));
     }
 
     #[test]
