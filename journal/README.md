@@ -753,6 +753,7 @@ Bugs:
 - [A test of exit statuses met a race in MPICH's launcher](bug-hydra-placeholder-status.md)
 - [The differential test met a race in Open MPI's buffered sends](bug-native-threaded-bsend.md)
 - [The differential test met a race in Open MPI's send requests](bug-native-threaded-send.md)
+- [The differential test met four races between Open MPI's threads](bug-native-races-between-threads.md)
 - [Tests shared Open MPI's session directory](bug-shared-session-directory.md)
 - [A test's model saw its own signal one step late](bug-late-handler-in-signal-test.md)
 - [`scenarios::slow_receiver` failed on a busy machine](bug-slow-receiver-test.md)

@@ -10,6 +10,7 @@ import collectives
 import communicators
 import point_to_point
 import topologies
+from native_defects import THREAD_DEFECTS
 from program import Builder, Communicator, Program
 
 # Consecutive seeds with the same job, which run in one launch.
@@ -32,6 +33,14 @@ STEPS = {
     communicators.add_intercommunicator: 2,
     communicators.add_free: 2,
     communicators.add_disconnect: 0.5,
+}
+CONSTRUCTOR_STEPS = {
+    topologies.add_neighborhood_collective,
+    communicators.add_duplicate,
+    communicators.add_split,
+    communicators.add_subset,
+    communicators.add_intercommunicator,
+    communicators.add_disconnect,
 }
 FEATURES = """
     any any_source any_tag buffered_sends bursts cancellations delays derived_types disconnect early_free f08
@@ -96,11 +105,27 @@ def create_plan(seed: int, missing_features: frozenset[str], known_defects: froz
     return Plan(seed, steps, features - missing_features, known_defects)
 
 
+def has_restricted_constructors(builder: Builder) -> bool:
+    """Open MPI prefers the constructor whose parent has the lowest context id, so threads must keep one order of priority.
+
+    Mirrored threads therefore each use one parent. In other programs, only the first thread calls constructors.
+    """
+    may_be_concurrent = "threads" in builder.features and ("mirrored_threads" in builder.features or builder.thread > 0)
+    return may_be_concurrent and builder.avoids("threaded_constructors")
+
+
 def add_step(builder: Builder, weights: list[float], shared: list[Communicator]) -> None:
     (add_calls,) = builder.random.choices(list(STEPS), weights)
     # The newest communicator is the likeliest.
     candidates = [*builder.communicators, builder.communicators[-1]]
-    add_calls(builder, builder.choose(*candidates, *shared * (add_calls.__module__ == "point_to_point")))
+    communicator = builder.choose(*candidates, *shared * (add_calls.__module__ == "point_to_point"))
+    if add_calls in CONSTRUCTOR_STEPS and has_restricted_constructors(builder):
+        communicator = builder.communicators[0]
+        if "mirrored_threads" not in builder.features:
+            add_calls = point_to_point.add_exchange
+        elif add_calls is communicators.add_intercommunicator:
+            add_calls = communicators.add_split
+    add_calls(builder, communicator)
     if not builder.draw_feature("overlap", 0.7):
         builder.complete_pending()
 
@@ -108,7 +133,8 @@ def add_step(builder: Builder, weights: list[float], shared: list[Communicator])
 def add_wrapped_step(builder: Builder, weights: list[float], shared: list[Communicator], seed: str) -> None:
     generator, add_calls = random.Random(f"wrapper {seed}"), partial(add_step, builder, weights, shared)
     feature = generator.choice([*WRAPPERS, "", ""])
-    if feature in builder.features:
+    # Each wrapper calls constructors on two parents.
+    if feature in builder.features and not has_restricted_constructors(builder):
         WRAPPERS[feature](builder, generator, add_calls)
     else:
         add_calls()
@@ -148,9 +174,10 @@ def generate_program(plan: Plan) -> Program:
     thread_count = generator.randint(2, 3)
     calls = [[] for _ in range(job.rank_count)]
     program = Program(calls, known_defects=plan.known_defects, is_thread_multiple=job.has_threads)
-    if "threads" in plan.features and "threaded_send" in plan.known_defects:
-        program.avoided_defects.add("threaded_send")
-        plan = replace(plan, features=plan.features - {"threads"})
+    for defect, feature in THREAD_DEFECTS.items():
+        if {"threads", feature} <= plan.features and defect in plan.known_defects:
+            program.avoided_defects.add(defect)
+            plan = replace(plan, features=plan.features - {feature})
     builders = [
         Builder(program, thread, plan.features, job.site_sizes[0])
         for thread in range(thread_count if "threads" in plan.features else 1)

@@ -15,6 +15,14 @@ class NativeDefect(NamedTuple):
 NATIVE_DEFECTS = {
     "restarted_bsend": NativeDefect(("openmpi",), "a restarted MPI_Bsend_init of a large message delivers wrong data"),
     "threaded_send": NativeDefect(("openmpi-ofi",), "a send that another thread completes can cause a crash"),
+    "threaded_cancel": NativeDefect(("openmpi-ucx",), "MPI_Cancel aborts if another thread completes the receive"),
+    "threaded_free": NativeDefect(
+        ("openmpi-ucx",), "a freed request that another thread completes crashes a later one"
+    ),
+    "threaded_start": NativeDefect(("openmpi-ucx",), "MPI_Start can miss a completion by another thread"),
+    "threaded_constructors": NativeDefect(
+        ("openmpi", "openmpi5"), "concurrent constructors deadlock if a thread uses several parents"
+    ),
     "fortran_ialltoallw": NativeDefect(("openmpi",), "Fortran's MPI_IALLTOALLW crashes when it completes"),
     "fortran_reduce_scatter": NativeDefect(("openmpi5",), "Fortran's MPI_IREDUCE_SCATTER frees the caller's counts"),
     "fortran_alltoallv_init": NativeDefect(("openmpi5",), "Fortran's MPI_ALLTOALLV_INIT corrupts the heap"),
@@ -71,4 +79,12 @@ FORTRAN_DEFECTS = {
     "MPI_Alltoallv_init": "fortran_alltoallv_init",
     **dict.fromkeys(("MPI_Ireduce_scatter", "MPI_Reduce_scatter_init"), "fortran_reduce_scatter"),
     **dict.fromkeys(("MPI_Waitany", "MPI_Testany", "MPI_Waitsome", "MPI_Testsome"), "fortran_indices"),
+}
+
+# The feature that a program with threads omits to avoid each defect.
+THREAD_DEFECTS = {
+    "threaded_send": "threads",
+    "threaded_cancel": "cancellations",
+    "threaded_free": "freed_requests",
+    "threaded_start": "persistent_requests",
 }

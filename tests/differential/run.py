@@ -41,6 +41,12 @@ class Finding:
 BatchResult = tuple[list[Finding], Counter[str]]
 
 
+def format_finding(library: str, finding: Finding) -> str:
+    violation = finding.violation
+    text = f"{library}, seed {finding.plan.seed}, mode {finding.mode}: {violation.kind}: {violation.detail}"
+    return textwrap.shorten(text, 2000)
+
+
 def run_batch(launcher: Launcher, modes: list[str], plans: list[Plan]) -> BatchResult:
     seed = plans[0].seed
     job, programs = get_job(seed), [generate_program(plan) for plan in plans]
@@ -63,8 +69,7 @@ def run_batch(launcher: Launcher, modes: list[str], plans: list[Plan]) -> BatchR
             for kind, violation in first_by_kind.items():
                 findings.append(Finding(plan, mode, violation, kind in native_kinds[plan]))
                 if mode == "native" or kind not in native_kinds[plan]:
-                    text = f"{launcher.library}, seed {plan.seed}, mode {mode}: {kind}: {violation.detail}"
-                    print(textwrap.shorten(text, 1000), file=sys.stderr)
+                    print(format_finding(launcher.library, findings[-1]), file=sys.stderr)
     return findings, Counter(name for program in programs for name in program.avoided_defects)
 
 
@@ -88,7 +93,9 @@ def report_findings(launcher: Launcher, findings: list[Finding], arguments: argp
         print(f"  Rerun: {sys.argv[0]} {options} --repeat 20", flush=True)
 
 
-def start_library(library: str, directory: Path, pool: Executor, arguments: argparse.Namespace) -> Callable[[], bool]:
+def start_library(
+    library: str, directory: Path, pool: Executor, arguments: argparse.Namespace
+) -> Callable[[], list[str]]:
     """Submits the batches of `library` to `pool`. Returns a function that waits for them and prints the report."""
     launcher = Launcher(library, arguments.farlink.resolve(), directory / library / "interpreter", arguments.timeout)
     launcher.build_interpreter()
@@ -100,7 +107,8 @@ def start_library(library: str, directory: Path, pool: Executor, arguments: argp
 
 def report_library(
     launcher: Launcher, program_count: int, results: list[BatchResult], arguments: argparse.Namespace
-) -> bool:
+) -> list[str]:
+    """Returns a description of each failure."""
     library = launcher.library
     findings = [finding for batch_findings, _ in results for finding in batch_findings]
     report_findings(launcher, findings, arguments)
@@ -117,7 +125,7 @@ def report_library(
         summary += f" In mode {modes}, {program_count - len(failed) - len(shared)} passed, {len(failed)} failed"
         summary += f", and {len(shared)} showed only a defect of the native library."
     print(summary, flush=True)
-    return not failed
+    return [format_finding(library, finding) for finding in findings if not finding.is_native_defect]
 
 
 def list_plans(library: str, arguments: argparse.Namespace) -> list[Plan]:
@@ -170,8 +178,11 @@ def main() -> int:
     # All libraries share the pool, so that a native hang, which lasts until the timeout, delays only one worker.
     with tempfile.TemporaryDirectory() as directory, ProcessPoolExecutor(arguments.jobs) as pool:
         reports = [start_library(library, Path(directory), pool, arguments) for library in arguments.mpi]
-        results = [print_report() for print_report in reports]
-    return 0 if all(results) else 1
+        failures = [failure for print_report in reports for failure in print_report()]
+    # Last, so that the end of a truncated log names them.
+    for failure in failures:
+        print(f"\nFAILURE under {failure}")
+    return 1 if failures else 0
 
 
 if __name__ == "__main__":
