@@ -85,6 +85,7 @@ Bugs:
 - [A wildcard receive stopped site-local traffic for a whole outage](bug-wildcard-waits-for-overtaken-messages.md)
 - [A wildcard receive waited through an outage for a remote payload](bug-wildcard-waits-for-payload.md)
 - [A wildcard receive waited for room behind a cut-off site or a stream](bug-wildcard-waits-for-room.md)
+- [A wildcard loop over two tags never took a long message beside a stream](bug-wildcard-starves-over-two-tags.md)
 - [A control message waited for a field that a wildcard receive selects](bug-control-waits-behind-wildcard.md)
 - [A repeated demand let any number of envelopes pass the limit](bug-repeated-demand-passes-limit.md)
 - [`MPI_Mrecv` completed before an earlier receive of its channel](bug-matched-receive-order.md)

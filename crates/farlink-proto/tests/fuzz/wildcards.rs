@@ -270,6 +270,22 @@ fn stream_does_not_starve_a_message_without_room_in_a_wildcard_loop() {
     program.check_matches();
 }
 
+#[test]
+fn stream_does_not_starve_messages_without_room_in_a_wildcard_loop_over_two_tags() {
+    let (mut program, outstanding_count) = (Program::new(8 << 20), 60);
+    (0..outstanding_count).for_each(|index| program.send_message((0, index % 2), 100_000, SendMode::Standard));
+    (0..10).for_each(|_| program.run_step());
+    (0..2).for_each(|tag| program.send_message((1, tag), 7 << 20, SendMode::Standard));
+    let is_received = (0..3 * outstanding_count).any(|index| {
+        let operation = program.post_receive(Pattern { tag: Some(index % 2), ..ANY_PATTERN });
+        program.run_until(|program| program.results.contains_key(&operation));
+        program.send_message((0, index % 2), 100_000, SendMode::Standard);
+        program.messages[program.results[&operation]].source == 1
+    });
+    assert!(is_received);
+    program.check_matches();
+}
+
 /// Rank 0 sends `field_count` fields with tag 1, and a control message with tag 2. Each field gets a receive with the first
 /// of `patterns`, and the control message the second. Returns whether it is received while the first field is in transit.
 fn receive_control_behind_fields(patterns: [Pattern; 2], field_count: usize, is_preposted: bool) -> bool {

@@ -36,8 +36,8 @@ pub(super) struct HeldMessages {
     /// The source and the id of the message that the last wildcard probe has found. Programs expect their next wildcard
     /// receive to get it.
     probed_message: Option<(u32, u64)>,
-    /// For each source, the id of its last message without room, and the id of the newest message when it first had none.
-    room_waits: BTreeMap<u32, (u64, u64)>,
+    /// By the id of an unmatched message, the id of the newest message when it first had no room.
+    room_waits: BTreeMap<u64, u64>,
     /// The source at which the next search for a payload that occupies room begins. It avoids a quadratic search.
     occupying_source: u32,
     /// Whether a probe waits for a payload.
@@ -53,6 +53,11 @@ impl HeldMessages {
     #[inline]
     pub fn add_source(&mut self, source: u32) {
         self.sources.insert(source);
+    }
+
+    #[inline]
+    pub fn record_message_removal(&mut self, id: u64) {
+        self.room_waits.remove(&id);
     }
 
     fn add_pattern(&mut self, pattern: &Pattern) {
@@ -102,11 +107,8 @@ impl Matching {
     /// Returns whether a receive with `pattern` leaves a message without room for a stored one, whose match makes room. That
     /// one must come over the same link, and must have arrived before this wait began, so that a stream cannot prolong it.
     fn awaits_room(&mut self, pairs: &PairTable, pattern: &Pattern, (id, envelope, _): FoundMessage) -> bool {
-        let wait = self.held.room_waits.entry(envelope.source).or_insert((id, self.next_message_id));
-        if wait.0 != id {
-            *wait = (id, self.next_message_id);
-        }
-        let (last_id, site) = (wait.1, pairs.get_pair(envelope.source).map(|pair| pair.site));
+        let last_id = *self.held.room_waits.entry(id).or_insert(self.next_message_id);
+        let site = pairs.get_pair(envelope.source).map(|pair| pair.site);
         let start = self.held.occupying_source;
         let mut sources = pairs.iter_pairs_from(start).filter(|(_, pair)| Some(pair.site) == site);
         let occupying = sources.find(|(source, pair)| {
@@ -241,7 +243,7 @@ impl Matching {
         let pattern = request.pattern;
         let buffer = accept_message((operation, request), envelope, &mut pairs.resources.events);
         if buffer.is_some() {
-            self.matcher.remove_message(id);
+            self.remove_message(id, source, sequence);
         }
         if !self.selects_message(&pattern) || !self.matcher.has_receive_with_pattern(&pattern) {
             self.held.patterns.remove(&create_key(&pattern));

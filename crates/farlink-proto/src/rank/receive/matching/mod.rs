@@ -167,6 +167,7 @@ impl Matching {
     }
 
     fn remove_message(&mut self, id: u64, source: u32, sequence: u64) {
+        self.held.record_message_removal(id);
         if self.matcher.remove_message(id).is_none() {
             self.early.remove_message(source, sequence);
         }
@@ -190,6 +191,7 @@ impl Matching {
         let (ids, mut removed): (Vec<_>, Vec<_>) =
             stored.map(|(id, envelope, sequence)| (id, (envelope.source, *sequence))).unzip();
         for id in ids {
+            self.held.record_message_removal(id);
             self.matcher.remove_message(id);
         }
         removed.extend(self.claimed.extract_if(.., |(source, _)| is_selected(*source)));
