@@ -39,6 +39,7 @@ pub fn split_receive(
     paths: [Path; 2],
     decided_requests: Sender<Request>,
 ) -> [(ReceiveRequest, Branch); 2] {
+    request.set_unawaited();
     let wildcard = Arc::new(Wildcard {
         request: request.clone(),
         owner: AtomicU8::new(NO_OWNER),
@@ -93,6 +94,14 @@ impl MatchGate for Branch {
         }
         // The rank may still send to itself.
         false
+    }
+
+    fn is_awaited(&self) -> bool {
+        self.wildcard.request.is_awaited()
+    }
+
+    fn report_blocked(&self) -> bool {
+        self.wildcard.request.set_blocked()
     }
 }
 

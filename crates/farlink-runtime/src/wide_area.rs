@@ -514,6 +514,10 @@ impl WideAreaEndpoint {
         self.register_receive(target, |engine, now| engine.post_receive(now, receive));
     }
 
+    pub(crate) fn retry_held_messages(&self) {
+        self.with_engine(|engine, _| engine.retry_held_messages());
+    }
+
     pub(crate) fn revoke_job(&self) {
         self.with_engine(|engine, now| engine.revoke_job(now));
     }
@@ -581,7 +585,12 @@ impl WideAreaEndpoint {
     ) -> ProbeResult<T> {
         let probe = || {
             self.with_engine(|engine, _| {
-                if scope == ProbeScope::Payload && engine.lacks_payloads(pattern, group) {
+                let lacks_payloads = match scope {
+                    ProbeScope::Envelope => false,
+                    ProbeScope::Payload => engine.lacks_payloads(pattern, group),
+                    ProbeScope::AwaitedPayload => engine.await_payloads(pattern, group),
+                };
+                if lacks_payloads {
                     return Ok(Poll::Pending);
                 }
                 let found = probe(engine)?;
