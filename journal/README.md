@@ -191,6 +191,7 @@ Bugs:
 - [A probe of another thread made `MPI_Iprobe` miss an overtaken message](bug-thread-clears-native-record.md)
 - [A relay exceeded a small `relay_memory`](bug-small-relay-memory.md)
 - [Many bulk threads exceeded a small `relay_memory`](bug-threads-exceed-relay-memory.md)
+- [Four bulk threads exceeded the least `relay_memory`](bug-four-threads-exceed-the-least-relay-memory.md)
 - [A receive into a write-protected buffer killed the rank](bug-tracked-receive-buffer.md)
 - [Unmatched payload took twice its charge](bug-unmatched-payload-memory.md)
 - [150,000 unreceived sends within a site deadlocked](bug-unreceived-local-sends.md)
@@ -305,6 +306,14 @@ Decisions:
 - [The first launch after an upgrade discarded a supplied checkpoint](bug-upgrade-discards-a-supplied-checkpoint.md)
 - [`status` showed a success after launches that had stopped with status 6](bug-status-after-a-launch-without-a-checkpoint.md)
 - [`status` showed a success after launches that had failed without ranks](bug-status-after-a-launch-without-ranks.md)
+- [A launch that returned from a hang discarded checkpoints, overwrote the record and ended its successor](bug-superseded-launch.md)
+- [An outage of Slurm's controller ended the chain](bug-successor-without-a-controller.md)
+- [The watcher of a requeued job cancelled its next run](bug-watcher-outlives-a-requeue.md)
+- [A cancelled campaign submitted its successors](bug-cancellation-taken-for-a-deadline.md)
+- [A preemption ends the chain if the model checkpoints on SIGTERM (open)](bug-preempted-model-handles-sigterm.md)
+- [`drain` refused every relay beside a waiting launch, before the other site had relays](bug-drain-without-remote-relays.md)
+- [`check --wait-for` succeeded for a launch that had finished](bug-check-believes-a-resumed-relay.md)
+- [The timeout of a stray launch failed another job's waiting ranks](bug-launch-timeout-fails-another-job.md)
 - [`check` and `drain` did not see a waiting launch](bug-waiting-launch-is-invisible.md)
 - [No test of the routes includes the host of a launch](bug-routes-of-a-launch-are-not-tested.md)
 - [An interrupted discard stopped the next launch](bug-interrupted-discard-stops-a-launch.md)

@@ -32,7 +32,7 @@ Two seeds do not show whether noise or another change is.
 
 **Undone twice.** The first time, two tests of the simulator failed because of a change of the [forwarder](bug-black-hole-before-a-cut.md) alone.
 The second time, this change made seed 9 of `stalls_do_not_add_up_for_a_rank_that_is_cut_off_during_their_gap` end with an early error. Of 600 seeds of that scenario, 2 fail with it and 1 without (seed 544).
-So it probably only selects another trace of a rare, older fault, whose cause is not traced.
+So it probably only selects another trace of a rare, older fault, whose cause is not traced. `known_issue_stalls_rarely_add_up_for_a_rank_that_is_cut_off_during_their_gap` has seed 544.
 The history has the code in the commit "Regain the rate beside late ranks, and limit inline payloads on a slowed link".
 
 With six seeds, the second exchange at 100 Gbps took 1.08 to 1.30 times the floor, against 1.04 to 1.26 in an earlier build.

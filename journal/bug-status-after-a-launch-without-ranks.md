@@ -10,4 +10,4 @@
 
 **What stays open.** A cancellation and a request for a successor are no failures, and report nothing. Neither does a command that fails after its ranks have finalized, since that run has finished.
 
-**Test.** `failure_before_the_ranks_start_replaces_the_previous_success`.
+**Tests.** `failure_before_the_ranks_start_replaces_the_previous_success`, `known_issue_status_says_finished_after_a_command_that_fails_after_finalize`.

@@ -10,5 +10,7 @@ for delay in 5 15 45 120 0; do
   sbatch --partition "$SLURM_JOB_PARTITION" ${SLURM_JOB_ACCOUNT:+--account "$SLURM_JOB_ACCOUNT"} \
     ${SLURM_JOB_QOS:+--qos "$SLURM_JOB_QOS"} ${begin_time:+--begin "$begin_time"} "$state_directory/successor.sbatch" "$@" && exit
   sleep $delay
+  # Only the refusals of a controller that answers are limited.
+  until squeue --user "$(id -u)" > /dev/null; do sleep 5; done
 done
 exit 1

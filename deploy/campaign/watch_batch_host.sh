@@ -24,6 +24,9 @@ unset FARLINK_BATCH_HOST
 echo "$SLURMD_NODENAME"
 exec >> "nodes-$SLURM_JOB_ID/watcher.log" 2>&1
 until nodes=$(list_nodes) && ! echo "$nodes" | grep -qxF "$batch_host"; do sleep 30; done
+# If its slurmd is dead, this step outlives a requeue, after which the job has another batch host.
+restart_count=$(squeue --noheader --jobs "$SLURM_JOB_ID" --Format RestartCnt)
+[ $((${restart_count:-0})) -le "${SLURM_RESTART_COUNT:-0}" ] || exit 0
 echo "job $SLURM_JOB_ID has lost its batch host $batch_host"
 # The variables of this step would override the options of the successor's steps.
 # shellcheck disable=SC2046

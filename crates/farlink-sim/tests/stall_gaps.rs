@@ -149,20 +149,32 @@ fn known_issue_stalls_of_many_pairs_add_up_across_a_gap_of_one_second() {
     expect_early_error(&create_two_stalls(1), "no fault justifies");
 }
 
-/// Node 1 is cut off for the whole gap of 6 s. In one seed of 30, the gap's last full-size probe follows its last
-/// acknowledgment.
+/// Node 1 is cut off for the whole gap of 6 s.
+const CUT_DURING_GAP_SCENARIO: &str = r#"failure_timeout = "10s"
+    expect = "survives"
+    site = [{ name = "ocean", ranks = 4, ranks_per_node = 1, relays = 2 }, { name = "atmosphere", ranks = 4, relays = 2 }]
+    link = { rate = "10 Mbps", round_trip = "45ms" }
+    operations = { messages = 400, duration = "28s", max_length = "200 kB", pairs = 16 }
+    fault = [
+        { action = "drop_large_packets", max_packet_size = 1000, at = "1s", duration = "19s 990ms", repeat = 2, period = "26s" },
+        { action = "cut_lan", node = 1, at = "20s", duration = "6s 900ms" },
+    ]"#;
+
+/// In one seed of 30, the gap's last full-size probe follows the last acknowledgment of node 1.
 #[test]
 fn stalls_do_not_add_up_for_a_rank_that_is_cut_off_during_their_gap() {
-    let text = r#"failure_timeout = "10s"
-        expect = "survives"
-        site = [{ name = "ocean", ranks = 4, ranks_per_node = 1, relays = 2 }, { name = "atmosphere", ranks = 4, relays = 2 }]
-        link = { rate = "10 Mbps", round_trip = "45ms" }
-        operations = { messages = 400, duration = "28s", max_length = "200 kB", pairs = 16 }
-        fault = [
-            { action = "drop_large_packets", max_packet_size = 1000, at = "1s", duration = "19s 990ms", repeat = 2, period = "26s" },
-            { action = "cut_lan", node = 1, at = "20s", duration = "6s 900ms" },
-        ]"#;
-    run_seeds(90, |seed| _ = simulate_text(seed, text));
+    run_seeds(90, |seed| _ = simulate_text(seed, CUT_DURING_GAP_SCENARIO));
+}
+
+/// Correct: both stalls only delay. About one seed in 600 has the error, so a change of the timing requires a new search.
+#[test]
+fn known_issue_stalls_rarely_add_up_for_a_rank_that_is_cut_off_during_their_gap() {
+    let scenario = Scenario { seed: 544, ..Scenario::parse(CUT_DURING_GAP_SCENARIO).unwrap() };
+    let violation = format!("{:?}", simulate_scenario(&scenario).unwrap().check.find_first_violation());
+    assert!(
+        violation.contains("expected the job to survive") && violation.contains("was unreachable from"),
+        "{violation}"
+    );
 }
 
 /// The reports on these runs make a probe's messages longer than the packets that pass.

@@ -9,7 +9,7 @@ source "${script%/*}/../deployment/output.sh"
 # shellcheck source=lineage.sh
 source "${script%/*}/lineage.sh"
 
-declare -A launch_pids
+declare -A launch_pids relay_pids
 
 # Every process of the case ends with the first process of the PID namespace.
 enter_namespaces() {
@@ -46,6 +46,7 @@ END
   fi
   for relay in ocean-1 ocean-2 atmosphere-1; do
     farlink relay --name $relay --config $relay.toml --supervise --deadline 2h 2> $relay.log &
+    relay_pids[$relay]=$!
   done
   "$1"
 }
@@ -286,6 +287,87 @@ killed_launch_ends_its_ranks_and_its_successor_continues() {
   wait_for_output 'attempt 2 starts from checkpoint [1-9]' cat atmosphere.log
 }
 
+# Pauses the ocean's launch, and removes its lock file as watch_batch_host.sh does. The launch keeps the name `paused`.
+replace_lock_of_paused_launch() {
+  kill -STOP "${launch_pids[ocean]}"
+  launch_pids[paused]=${launch_pids[ocean]}
+  mv ocean.log paused.log
+  mv ocean.json paused.json
+  rm ./*.ocean.campaign.lock
+}
+
+# The paused launch must exit as a duplicate, and leave the record unchanged.
+resume_superseded_launch() {
+  cp ./*.ocean.campaign expected.record
+  kill -CONT "${launch_pids[paused]}"
+  expect_outcome paused 1 '"outcome":"duplicate".*has started a later attempt'
+  cmp ./*.ocean.campaign expected.record
+}
+
+superseded_launch_leaves_its_waiting_successor_alone() {
+  start_launches --grace-period 100ms -- sh -c 'echo started >&2; exec sleep 1000'
+  wait_for_output '^started' cat ocean.log
+  replace_lock_of_paused_launch
+  start_launch ocean -- sh -c 'exit 75'
+  expect_outcomes 76 '"outcome":"too_few_nodes"'
+  start_launch ocean -- ./finalize_ranks
+  wait_for_output 'waiting for the `farlink launch` of site atmosphere' cat ocean.log
+  resume_superseded_launch
+  start_launch atmosphere -- ./finalize_ranks
+  expect_outcomes 0 '"outcome":"finished"'
+}
+
+# The ocean's launch is paused between its proposal and the confirmation. An earlier pause has the same expected result.
+superseded_launch_discards_no_checkpoint() {
+  start_launch atmosphere --grace-period 100ms -- sleep 1000
+  wait_for_output 'waiting for the `farlink launch` of site ocean' cat atmosphere.log
+  kill -STOP "${launch_pids[atmosphere]}"
+  start_launch ocean --list-checkpoints 'touch listed; echo 0' --discard-checkpoints 'touch discarded' -- sleep 1000
+  wait_for_output '^listed$' ls
+  sleep 1
+  replace_lock_of_paused_launch
+  kill -CONT "${launch_pids[atmosphere]}"
+  start_launch ocean -- sh -c 'echo started >&2; exec sleep 1000'
+  wait_for_output '^started' cat ocean.log
+  resume_superseded_launch
+  [[ ! -e discarded ]]
+}
+
+# Replaces the ocean's launch during its discard command, which continues with the shell command $1 once `resume` exists.
+supersede_launch_during_its_discard() {
+  start_launch atmosphere --grace-period 100ms -- sleep 1000
+  start_launch ocean --discard-checkpoints "touch discarding; until [ -e resume ]; do sleep 0.1; done; $1; touch discarded" -- sleep 1000
+  wait_for_output '^discarding$' ls
+  replace_lock_of_paused_launch
+  start_launch ocean -- sh -c 'mkdir -p checkpoints/ocean; touch checkpoints/ocean/20; echo started >&2; exec sleep 1000'
+  wait_for_output '^started' cat ocean.log
+  touch resume
+  wait_for_output '^discarded$' ls
+}
+
+superseded_launch_does_not_overwrite_the_record() {
+  supersede_launch_during_its_discard true
+  resume_superseded_launch
+}
+
+# The successor's checkpoint should remain.
+known_issue_paused_discard_command_removes_the_checkpoints_of_a_successor() {
+  supersede_launch_during_its_discard "$examples/discard_checkpoints.sh"
+  [[ -d checkpoints/ocean && ! -e checkpoints/ocean/20 ]]
+}
+
+# The successor should continue the campaign. No later attempt shows that the paused launch is superseded.
+known_issue_returning_launch_ends_a_successor_that_precedes_any_later_attempt() {
+  start_launches -- sh -c 'echo started >&2; exec sleep 1000'
+  wait_for_output '^started' cat ocean.log
+  kill -KILL "${launch_pids[atmosphere]}"
+  replace_lock_of_paused_launch
+  start_launch ocean -- ./finalize_ranks
+  wait_for_output 'waiting for the `farlink launch` of site atmosphere' cat ocean.log
+  kill -CONT "${launch_pids[paused]}"
+  expect_outcome ocean 1 '"outcome":"duplicate".*is running'
+}
+
 # The ocean's ranks stop with open connections, and `setsid` keeps them out of the command's session. As under Slurm, the launcher fails
 # long before failure_timeout, and the other ranks are killed with their `farlink exec`, so no failure is declared.
 unreachable_node_neither_delays_nor_disturbs_the_next_attempt() {
@@ -510,6 +592,49 @@ drain_keeps_the_last_relay_of_a_waiting_launch() {
   wait_for_output 'It can stop' farlink drain --name ocean-1
 }
 
+# Sends the signal $1 to the relay $2 and to its supervisor.
+signal_relay() {
+  local pids
+  wait_for_output 'relay is listening' cat "$2.log"
+  mapfile -t pids < <(list_process_tree "${relay_pids[$2]}")
+  kill "-$1" "${pids[@]}"
+}
+
+drain_beside_a_waiting_launch_needs_no_relay_of_the_other_site() {
+  signal_relay KILL atmosphere-1
+  start_launch ocean -- ./finalize_ranks
+  wait_for_output '"launching_sites":\[0\]' sh -c 'farlink status --json | tr -d " \n"'
+  wait_for_output 'It can stop' farlink drain --name ocean-1 --timeout 8s
+  wait_for_output 'only known route for .*ocean' farlink drain --name ocean-2 --timeout 1s
+}
+
+check_ignores_the_old_notices_of_a_resumed_relay() {
+  wait_for_output '^HEALTHY' farlink status
+  signal_relay STOP ocean-2
+  start_launches -- ./finalize_ranks
+  expect_outcomes 0 '"outcome":"finished"'
+  sed -i -e '1i join_timeout = "5s"' -e '/^join_timeout/d' job.toml
+  # No other relay lists a notice of this age.
+  sleep 6
+  farlink check --site ocean --wait-for atmosphere > check.log 2>&1 &
+  local check_pid=$!
+  wait_for_output "waiting for the site's ranks" cat check.log
+  signal_relay CONT ocean-2
+  expect_status 1 wait $check_pid
+  wait_for_output 'did not see .* start' cat check.log
+}
+
+timeout_of_a_launch_leaves_the_waiting_ranks_of_another_job_alone() {
+  FARLINK_SITE=ocean ./finalize_ranks 2> ranks.log &
+  local ranks_pid=$!
+  wait_for_output '"label":null,"age"' sh -c 'farlink status --site atmosphere --json | tr -d " \n"'
+  sed -e '1i join_timeout = "5s"' -e '/^join_timeout/d' job.toml > launch.toml
+  start_launch atmosphere --config launch.toml -- true
+  expect_outcome atmosphere 4 'join_timeout'
+  FARLINK_SITE=atmosphere expect_status 0 timeout "$TIMEOUT_SECONDS" ./finalize_ranks
+  wait $ranks_pid
+}
+
 # `status` should say that the job is joining.
 known_issue_status_shows_the_last_run_beside_a_waiting_launch() {
   start_launches -- ./finalize_ranks
@@ -517,6 +642,45 @@ known_issue_status_shows_the_last_run_beside_a_waiting_launch() {
   start_launch atmosphere -- ./finalize_ranks
   wait_for_output '"launching_sites":\[1\]' sh -c 'farlink status --json | tr -d " \n"'
   wait_for_output '^HEALTHY: finished' farlink status
+}
+
+# `status` should show the failure of the launches.
+known_issue_status_says_finished_after_a_command_that_fails_after_finalize() {
+  start_launches --max-attempts 1 -- sh -c \
+    './finalize_ranks && touch "$FARLINK_SITE.done"; until [ -e ocean.done ] && [ -e atmosphere.done ]; do sleep 0.1; done; [ "$FARLINK_SITE" != ocean ]'
+  expect_outcome ocean 3 'max-attempts'
+  expect_outcome atmosphere 4 'max-attempts'
+  wait_for_output '^HEALTHY: finished' farlink status
+}
+
+# Slurm's commands are mocks. Job 7 has been requeued once, and runs without the batch host `node1`.
+example_watcher_from_before_a_requeue_leaves_the_job_alone() {
+  mkdir mocks nodes-7
+  printf '#!/bin/sh\ncase $* in *RestartCnt*) echo "1    " ;; *) echo node2 ;; esac\n' > mocks/squeue
+  printf '#!/bin/sh\necho node2\n' > mocks/scontrol
+  printf '#!/bin/sh\ntouch cancelled\n' > mocks/scancel
+  chmod +x mocks/*
+  echo 'exit 0' > nodes-7/successor.sbatch
+  local command=(env "PATH=$PWD/mocks:$PATH" SLURM_JOB_ID=7 FARLINK_BATCH_HOST=node1 SLURMD_NODENAME=node3 "$examples/watch_batch_host.sh" ocean)
+  SLURM_RESTART_COUNT='' expect_status 0 "${command[@]}"
+  [[ ! -e cancelled ]]
+  SLURM_RESTART_COUNT=1 expect_status 0 "${command[@]}"
+  [[ -e cancelled ]]
+}
+
+# Slurm's commands are mocks, and `sleep` only adds to `elapsed`. The controller is absent for 10 minutes.
+example_submits_its_successor_after_a_long_outage_of_the_controller() {
+  mkdir mocks nodes-7 nodes-8
+  echo 0 > elapsed
+  printf '#!/bin/sh\nread -r seconds < elapsed; echo $((seconds + $1)) > elapsed\n' > mocks/sleep
+  printf '#!/bin/sh\nread -r seconds < elapsed; [ "$seconds" -ge 600 ]\n' > mocks/squeue
+  printf '#!/bin/sh\nsqueue && [ "$2" = valid ] && echo "$*" >> submissions\n' > mocks/sbatch
+  chmod +x mocks/*
+  local command=(env "PATH=$PWD/mocks:$PATH" "$examples/submit_successor.sh" ocean)
+  SLURM_JOB_ID=7 SLURM_JOB_PARTITION=valid expect_status 0 "${command[@]}"
+  # A refusal by a controller that answers is final.
+  SLURM_JOB_ID=8 SLURM_JOB_PARTITION=invalid expect_status 1 "${command[@]}"
+  [[ $(wc -l < submissions) == 1 ]]
 }
 
 # `squeue` is a mock. As in a preemption, the job's end advances and the command fails, long before the next periodic query.
@@ -528,6 +692,41 @@ preemption_with_a_short_grace_time_asks_for_a_successor() {
   PATH=$PWD/mocks:$PATH SLURM_JOB_ID=7 start_launch ocean -- sh -c 'date +%s --date 2minutes > end; exit 1'
   start_launch atmosphere --grace-period 100ms -- sleep 1000
   expect_outcomes 75 '"attempts":\[\{"attempt":1,[^{]*$'
+}
+
+# Mocks `squeue` for job 7, which has one of its two nodes left, and is completing once the file `cancelled` has its end.
+mock_cancelled_job() {
+  mkdir mocks
+  cat > mocks/squeue <<'END'
+#!/bin/sh
+case "$(cat cancelled 2> /dev/null) $*" in
+  ' '*%e*) echo "7 $(date +%s --date 1hour)" ;;
+  ' '*) echo '7 2' ;;
+  *--states=*) touch queried ;;
+  *%e*) echo "7 $(cat cancelled)"; touch queried ;;
+  *) echo '7 1' ;;
+esac
+END
+  chmod +x mocks/squeue
+  start_launch atmosphere --grace-period 100ms -- sleep 1000
+  PATH=$PWD/mocks:$PATH SLURM_JOB_ID=7 SLURM_JOB_NUM_NODES=2 start_launch ocean "$@" -- sh -c \
+    '[ "$FARLINK_ATTEMPT" = 1 ] || exec sleep 1000; date +%s > cancelled; exit 1'
+}
+
+# After `scancel`, the ranks end before the batch host gets SIGTERM.
+late_signal_of_a_cancelled_job_asks_for_no_successor() {
+  mock_cancelled_job --min-nodes 1
+  wait_for_output 'attempt 2 starts' cat atmosphere.log
+  wait_for_output '^queried$' ls
+  kill "${launch_pids[ocean]}"
+  expect_outcome ocean 8 '"outcome":"cancelled"'
+  expect_outcome atmosphere 4 '"submit_again":false'
+}
+
+# The launches should wait for the SIGTERM, and exit with 8 and 4.
+known_issue_cancelled_job_that_has_released_nodes_asks_for_a_successor() {
+  mock_cancelled_job
+  expect_outcome ocean 76 'has 1 of the 2 nodes'
 }
 
 # `drain` should refuse. The launch has a wrong address of ocean-2, and no test of the routes includes its host.

@@ -35,22 +35,23 @@ pub fn compute_time_left(time: SystemTime) -> Duration {
     time.duration_since(SystemTime::now()).unwrap_or_default()
 }
 
-/// Returns the present end of this process's Slurm job, which `scontrol update` can change.
+/// Returns the present end of this process's Slurm job, which `scontrol update` can change. The end of a job that is
+/// completing is no deadline: it may be the time of `scancel`.
 pub fn query_job_end() -> Option<SystemTime> {
-    convert_unix_time(&query_job("%e")?)
+    convert_unix_time(&query_job("%e", &["--states=RUNNING,SUSPENDED"])?)
 }
 
 /// Returns the node count of this process's Slurm job. With `--no-kill`, Slurm removes a failed node from the job.
 pub fn count_nodes() -> Option<u32> {
-    query_job("%D")?.parse().ok()
+    query_job("%D", &[])?.parse().ok()
 }
 
-/// Returns the `field` of `squeue --format` for this process's Slurm job, if there is one.
-fn query_job(field: &str) -> Option<String> {
+/// Returns the `field` of `squeue --format` for this process's Slurm job, if there is one that the options `filters` select.
+fn query_job(field: &str, filters: &[&str]) -> Option<String> {
     let job_id = env::var("SLURM_JOB_ID").ok()?;
     let run_query = || {
         let mut command = Command::new("squeue");
-        command.args(["--noheader", &format!("--jobs={job_id}"), &format!("--format=%A {field}")]);
+        command.args(["--noheader", &format!("--jobs={job_id}"), &format!("--format=%A {field}")]).args(filters);
         // Slurm applies the user's default filters, such as SQUEUE_PARTITION, also to --jobs.
         for (name, _) in env::vars_os().filter(|(name, _)| name.as_encoded_bytes().starts_with(b"SQUEUE_")) {
             command.env_remove(name);

@@ -82,7 +82,10 @@ pub fn find_dependent_ranks(job: &Job, relay: usize, answers: &[Option<Answer>])
                 statuses.iter().flat_map(|status| &status.last_wait).filter(|(_, age)| *age < RECONNECTION_TIME);
             waits.for_each(|(waiting, _)| dependent.insert_all(&waiting.intersect_with(&site_ranks)));
             // A `farlink launch` starts its ranks only after an exchange with the other sites.
-            if statuses.iter().any(|status| status.launching_sites.contains(&own_site)) {
+            // While no relay has a path to that site, any sibling serves it as well.
+            let has_path = table.iter_rows().any(|row| job.sites[site].relays.clone().any(|peer| row.has_path(peer)));
+            let has_sibling = table.iter_site_rows(own_site).any(|row| row.relay != relay && !row.is_draining);
+            if (has_path || !has_sibling) && statuses.iter().any(|status| status.launching_sites.contains(&own_site)) {
                 dependent.insert_all(&site_ranks);
             }
         }

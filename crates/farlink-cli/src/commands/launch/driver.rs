@@ -1,5 +1,6 @@
 //! Carries out the actions of a `Launcher`, and passes it the results.
 
+use std::collections::BTreeSet;
 use std::ffi::OsStr;
 use std::path::PathBuf;
 use std::process::{Command, ExitStatus};
@@ -9,9 +10,10 @@ use std::time::{Duration, SystemTime};
 
 use anyhow::Context;
 use farlink_campaign::{
-    Action, Attempt, CommandExit, FORWARDED_LABEL_VARIABLE, History, Launcher, Listing, Outcome, Settings,
+    Action, Attempt, CommandExit, FORWARDED_LABEL_VARIABLE, History, Launcher, Listing, Outcome, OutcomeKind,
+    REFUSED_LAUNCH_LABEL, Settings,
 };
-use farlink_config::{Job, LABEL_VARIABLE, RUN_VARIABLE, Secret};
+use farlink_config::{Job, LABEL_VARIABLE, RUN_VARIABLE, RunLabel, Secret};
 use farlink_net::read_clock;
 use farlink_proto::{RankSet, Time};
 use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM, SIGUSR1, SIGUSR2};
@@ -56,11 +58,17 @@ pub struct Driver<'a> {
     record: &'a CampaignRecord,
     /// Why the record is unusable. The other sites get that error in place of a listing.
     record_error: Option<String>,
+    /// The number of the last attempt that this launch has loaded or started, or 0.
+    attempt_number: u64,
+    /// The ids of this site's launchers that a relay has named, and whether one is new since the last check of the record.
+    site_launchers: (BTreeSet<u64>, bool),
     launcher: Launcher,
     pub relays: RelayClients,
     pub attempts: Vec<AttemptSummary>,
     /// Whether the relays know the ranks of the last attempt, so that `farlink status` shows their outcome.
     pub has_submission: bool,
+    /// Whether the last answer of a relay has listed ranks of any site that no run has followed.
+    pub has_pending_submission: bool,
     checkpoint_command: Option<(CheckpointStep, CheckpointCommand)>,
     attempt_command: Option<ProcessGroup>,
     /// The files on which the ranks hold their locks.
@@ -99,6 +107,7 @@ impl<'a> Driver<'a> {
             signal_hook::flag::register(signal, has_warning_signal.clone())?;
         }
         let history = record.load_history();
+        let last_attempt = history.as_ref().ok().and_then(History::get_last_attempt);
         Ok(Self {
             arguments,
             job: settings.job.clone(),
@@ -106,10 +115,13 @@ impl<'a> Driver<'a> {
             lock_paths: [settings.job.secret_file.clone(), get_rank_lock_path(record.get_path())],
             record,
             record_error: history.as_ref().err().map(|error| format!("{error:#}")),
+            attempt_number: last_attempt.map_or(0, |attempt| attempt.number),
+            site_launchers: Default::default(),
             relays: RelayClients::start_threads(&settings.job, secret, settings.site)?,
             launcher: Launcher::new(read_clock(), settings, history.unwrap_or_default()),
             attempts: Vec::new(),
             has_submission: false,
+            has_pending_submission: false,
             checkpoint_command: None,
             attempt_command: None,
             lock_probe: None,
@@ -127,6 +139,11 @@ impl<'a> Driver<'a> {
         self.log_visibility_wait();
         loop {
             while let Some(action) = self.launcher.poll_action(read_clock()) {
+                let modifies_files =
+                    matches!(action, Action::DiscardCheckpoints(_) | Action::StartAttempt(..) | Action::SaveHistory(_));
+                if modifies_files && let Some(outcome) = self.check_supersession() {
+                    return Ok(outcome);
+                }
                 match action {
                     Action::ListCheckpoints => self.start_checkpoint_step(CheckpointStep::List, None),
                     Action::FindRunningAttempts(mut attempts) => {
@@ -170,6 +187,12 @@ impl<'a> Driver<'a> {
                 }
             }
             self.exchange_notices()?;
+            // The next notice would name the new launcher, which would then exit as a duplicate.
+            if std::mem::take(&mut self.site_launchers.1)
+                && let Some(outcome) = self.check_supersession()
+            {
+                return Ok(outcome);
+            }
             self.poll_checkpoint_command();
             if let Some(group) = &mut self.attempt_command
                 && let Some(status) = group.poll_exit(self.launcher.compute_leftover_kill_delay())?
@@ -195,6 +218,18 @@ impl<'a> Driver<'a> {
         }
     }
 
+    /// Returns the outcome if another launch has started a later attempt, as after a pause of this host in which the record's
+    /// lock was lost. This launch must then exit without a notice or a write. The guard of its command ends that command.
+    fn check_supersession(&self) -> Option<Outcome> {
+        (self.record_error.is_none() && self.record.has_attempt_after(self.attempt_number)).then(|| {
+            let (site_name, path) = (&self.arguments.site, self.record.get_path());
+            let message = format!(
+                "another `farlink launch` of site {site_name:?} has started a later attempt, as {path:?} shows"
+            );
+            Outcome { kind: OutcomeKind::Duplicate, message }
+        })
+    }
+
     fn log_visibility_wait(&self) {
         let wait = self.launcher.compute_visibility_wait(read_clock());
         if wait >= WAIT_LOG_DELAY {
@@ -210,6 +245,11 @@ impl<'a> Driver<'a> {
         let (views, now) = (self.relays.receive_views(TICK_INTERVAL), read_clock());
         for (relay, view) in views {
             self.launcher.handle_view(now, &view);
+            let mut labels = view.submission_labels.iter().map(|(_, label)| label.as_ref().map(RunLabel::as_str));
+            self.has_pending_submission = labels.any(|label| label != Some(REFUSED_LAUNCH_LABEL));
+            for (_, notice) in view.notices.iter().filter(|(_, notice)| notice.site == self.site) {
+                self.site_launchers.1 |= self.site_launchers.0.insert(notice.author);
+            }
             let run_time_left = self.launcher.find_deadline().map(|deadline| deadline - now);
             view.relay_time_left.inspect(|time_left| self.relays.check_relay_end(relay, *time_left, run_time_left));
         }
@@ -342,6 +382,7 @@ impl<'a> Driver<'a> {
             );
         }
         self.attempts.push(AttemptSummary::new(&self.job, attempt));
+        self.attempt_number = attempt.number;
         self.has_submission = false;
         self.nodes.request_query();
         let (program, program_arguments) = self.arguments.command.split_first().expect("the command is required");

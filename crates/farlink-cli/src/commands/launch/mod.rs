@@ -147,7 +147,9 @@ pub fn run_command(mut arguments: Arguments) -> anyhow::Result<ExitCode> {
     let summary = Summary { attempts, early_relays, ..Summary::from_outcome(&job, site, &outcome) };
     let has_failed =
         matches!(outcome.kind, OutcomeKind::SiteFailed { .. } | OutcomeKind::LinkFailed | OutcomeKind::NoCheckpoint);
-    if has_failed && !driver.has_submission {
+    // Without an attempt, such ranks belong to another job, which the report would fail.
+    let has_other_job = summary.attempts.is_empty() && driver.has_pending_submission;
+    if has_failed && !driver.has_submission && !has_other_job {
         driver.relays.report_failed_start(summary.exit_status, summary.message);
     }
     record.release_lock();

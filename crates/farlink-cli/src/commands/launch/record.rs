@@ -86,6 +86,12 @@ impl CampaignRecord {
         parse_file().with_context(|| format!("cannot use the campaign record {:?}", self.path))
     }
 
+    /// Returns whether the file has an attempt after `attempt_number`. An unusable file has none.
+    pub fn has_attempt_after(&self, attempt_number: u64) -> bool {
+        let last_attempt = self.load_history().ok().and_then(|history| history.get_last_attempt());
+        last_attempt.is_some_and(|attempt| attempt.number > attempt_number)
+    }
+
     /// Replaces the file atomically, and returns once the new one is durable.
     pub fn save_history(&self, history: History) -> anyhow::Result<()> {
         let checksum = compute_checksum(&self.site_name, &history);

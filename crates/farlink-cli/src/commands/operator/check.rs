@@ -146,8 +146,9 @@ fn wait_for_site(surveyor: &Surveyor, site: usize, report: &mut Report) {
         if missing.is_empty() {
             return report.add_check(Outcome::Ok, format!("all ranks of site {} have started", job.sites[site].name));
         }
-        // That launch starts its ranks only once every site has one.
-        if answers.iter().flatten().flatten().any(|status| status.launching_sites.contains(&site)) {
+        // That launch starts its ranks only once every site has one. A relay that resumes takes old notices for new ones.
+        let mut statuses = answers.iter().flatten().flatten().peekable();
+        if statuses.peek().is_some() && statuses.all(|status| status.launching_sites.contains(&site)) {
             let message = format!("the `farlink launch` of site {} has started", job.sites[site].name);
             return report.add_check(Outcome::Ok, message);
         }
