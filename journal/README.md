@@ -80,7 +80,7 @@ Bugs:
 - [A control message above 128 bytes, or in a burst, waited for a whole exchange](bug-control-message-behind-fields.md)
 - [Control messages of up to 8 KiB leave the queues of bulk data](control-queues.md)
 - [A stream of inline payloads exceeded its pair's control window](bug-inline-backlog.md)
-- [A stream of inline payloads kept overflowing a link that had slowed](bug-inline-stream-on-a-slowed-link.md)
+- [A stream of inline payloads keeps overflowing a link that has slowed](bug-inline-stream-on-a-slowed-link.md)
 - [A relay stayed at a low rate when all its ranks answered grants late](bug-low-rate-with-late-ranks.md)
 - [A wildcard receive stopped site-local traffic for a whole outage](bug-wildcard-waits-for-overtaken-messages.md)
 - [A wildcard receive waited through an outage for a remote payload](bug-wildcard-waits-for-payload.md)

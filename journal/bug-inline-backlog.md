@@ -26,7 +26,7 @@ After the fix, the p99 of the 64-byte messages is within 0.1 s of the stream's i
 
 **Still open.**
 
-- The last case, [since fixed in part](bug-inline-stream-on-a-slowed-link.md). From reading the code: every message is inline and has a copy, and only bulk bytes lower the capacity estimate, so the budget stays too large. It recovered after 10 s in one run, and not within 37 s in the other.
+- The last case, [still open after an attempt](bug-inline-stream-on-a-slowed-link.md). From reading the code: every message is inline and has a copy, and only bulk bytes lower the capacity estimate, so the budget stays too large. It recovered after 10 s in one run, and not within 37 s in the other.
 - The second and third cases are slower than with the smaller budget, because the stream keeps the control window full: `known_issue_stream_waits_for_its_control_window_after_the_round_trip_has_risen`.
 - The bound is for each pair, so a rank with many busy pairs can queue 32 KiB for each.
 

@@ -95,15 +95,14 @@ fn known_issue_stream_waits_for_its_control_window_after_the_round_trip_has_rise
 }
 
 /// The stream of 9.3 Mbps fits the slowed link, but not together with the redundant copies of its inline payloads.
+///
+/// Correct: under 300 kB are resent.
 #[test]
-fn inline_stream_does_not_keep_overflowing_a_link_that_has_slowed() {
+fn known_issue_inline_stream_keeps_overflowing_a_link_that_has_slowed() {
     let text = r#"compression = false
         site = [{ name = "a", ranks = 1 }, { name = "b", ranks = 1 }]
         link = { rate = "200 Mbps", mtu = 1500 }
         operations = { messages = 9500, pairs = 1, duration = "40s", max_length = "8 KiB", fields = true, communicators = 2 }
         fault = [{ action = "slow", rate = "15 Mbps", at = "8s" }]"#;
-    run_seeds(4, |seed| {
-        let resent_bytes = simulate_text(seed, text).measurements.counters["rank.resent_bytes"];
-        assert!(resent_bytes < 300_000, "seed {seed}: {resent_bytes} resent bytes");
-    });
+    assert!((1..8).any(|seed| simulate_text(seed, text).measurements.counters["rank.resent_bytes"] >= 300_000));
 }

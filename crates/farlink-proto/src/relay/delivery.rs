@@ -85,9 +85,9 @@ impl Delivery {
         self.input_time = now.min(self.input_time + duration);
     }
 
-    pub fn get_state(&self, now: Time, has_lost_all_siblings: bool) -> DeliveryState {
+    pub fn get_state(&self, now: Time) -> DeliveryState {
         if self.bytes > 0 && now - self.input_time > ISOLATION_TIMEOUT {
-            if has_lost_all_siblings { DeliveryState::WithoutLan } else { DeliveryState::Isolated }
+            DeliveryState::Isolated
         } else if now < self.slow_ranks_end {
             DeliveryState::Slow
         } else {

@@ -528,7 +528,7 @@ impl RelayEngine {
         let local = LocalState {
             slots: SlotList(&self.slot, &self.other_slots),
             is_draining: self.drain.is_requested(),
-            delivery_state: self.context.delivery.get_state(now, self.siblings.has_lost_all()),
+            delivery_state: self.context.delivery.get_state(now),
             delivery_bytes: self.context.delivery.get_bytes(),
         };
         self.links.iter_mut().for_each(|link| link.send_messages(now, &mut self.context, local, has_reports));

@@ -76,11 +76,6 @@ impl Siblings {
         self.0.is_empty()
     }
 
-    /// Returns whether this relay has siblings, and is connected to none of them.
-    pub fn has_lost_all(&self) -> bool {
-        !self.is_empty() && self.iter_connections().next().is_none()
-    }
-
     /// Returns whether `relay` is a sibling that dials this relay.
     pub fn expects_relay(&self, relay: usize) -> bool {
         self.0.get(&relay).is_some_and(|sibling| sibling.dialer.is_none())

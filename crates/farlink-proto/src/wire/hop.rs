@@ -236,26 +236,10 @@ pub(crate) struct LinkReport {
     pub acknowledgment_ages: [Option<Duration>; 2],
     /// The time since this relay or one of that site had no room for a control frame between them.
     pub overflow_age: Option<Duration>,
-    pub control_load: ControlLoad,
+    /// Whether this relay's control frames have lately exceeded their part of the link.
+    pub is_control_lane_busy: bool,
     /// The latest that any relay of the other site has reported.
     pub contact: ContactAges,
-}
-
-/// What a relay's recent control frames mean for the ranks' budgets of inline payloads.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) enum ControlLoad {
-    #[default]
-    Normal,
-    /// They have exceeded their part of the link.
-    Busy,
-    /// They have met a standing queue, so the budgets assume at most this capacity, in bytes per second.
-    Congested(u64),
-}
-
-impl ControlLoad {
-    pub fn get_capacity_limit(self) -> Option<u64> {
-        if let Self::Congested(capacity) = self { Some(capacity) } else { None }
-    }
 }
 
 /// What a relay's ranks know of another site, in milliseconds before the time of a report. See `relay::lan_monitor`.
@@ -447,8 +431,6 @@ pub(crate) enum DeliveryState {
     Slow,
     /// The relay hears none of them, as after the loss of its LAN.
     Isolated,
-    /// It hears none of its siblings either, which slow ranks cannot cause. The frames that it holds are probably lost.
-    WithoutLan,
 }
 
 impl PeerHeartbeat {

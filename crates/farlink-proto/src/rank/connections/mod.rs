@@ -30,8 +30,8 @@ use crate::run_clock::RunClock;
 use crate::time::Timestamp;
 use crate::wire::handshake::{Client, RankIdentity, decode_answer, encode_hello};
 use crate::wire::hop::{
-    AcknowledgmentAge, ControlLoad, Grant, JoinReport, LinkReport, MAX_TEST_FRAME_LENGTH, RankMessage, RelayMessage,
-    Status, Subscription, encode_hop_message, encode_padding,
+    AcknowledgmentAge, Grant, JoinReport, LinkReport, MAX_TEST_FRAME_LENGTH, RankMessage, RelayMessage, Status,
+    Subscription, encode_hop_message, encode_padding,
 };
 use crate::wire::routed::{Body, JoinMessage, Route, encode_routed_frame};
 use crate::{
@@ -195,10 +195,8 @@ impl RelayConnections {
     /// Returns the most optimistic report of any relay about the link to the peer's site.
     pub fn get_link_report(&self, peer: u32) -> LinkReport {
         let site = self.identity.job.find_site_of_rank(peer);
-        let iter_reports = || self.iter_statuses().filter_map(|status| status.links.get(site));
-        let report = iter_reports().max_by_key(|report| report.capacity).copied().unwrap_or_default();
-        let capacity_limit = iter_reports().filter_map(|report| report.control_load.get_capacity_limit()).min();
-        LinkReport { control_load: capacity_limit.map_or(report.control_load, ControlLoad::Congested), ..report }
+        let reports = self.iter_statuses().filter_map(|status| status.links.get(site).copied());
+        reports.max_by_key(|report| report.capacity).unwrap_or_default()
     }
 
     /// Returns whether the relay `relay_index` reports a far longer round trip toward `peer` than another relay does.

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use crate::Time;
-use crate::wire::hop::{ControlLoad, LinkReport};
+use crate::wire::hop::LinkReport;
 
 /// A payload up to this length costs no more than its envelope and frame headers.
 pub(crate) const ALWAYS_INLINE_LENGTH: u64 = 128;
@@ -64,14 +64,13 @@ impl InlineBudget {
 
     /// Updates `burst_length`, and returns the rank's rate in bytes per second.
     fn follow_link(&mut self, link: LinkReport) -> u64 {
-        let capacity = link.control_load.get_capacity_limit().unwrap_or(link.capacity);
-        let compute_rate = |sender_count: u64| (capacity / sender_count / CAPACITY_DIVISOR).max(1);
+        let compute_rate = |sender_count: u64| (link.capacity / sender_count / CAPACITY_DIVISOR).max(1);
         let equal_rate = compute_rate(self.rank_count);
         if self.rank_count <= MIN_SENDER_COUNT {
             return equal_rate;
         }
         self.burst_length = equal_rate.min(MAX_BURST_LENGTH / 2);
-        match link.control_load != ControlLoad::Normal || equal_rate < MIN_EQUAL_RATE {
+        match link.is_control_lane_busy || equal_rate < MIN_EQUAL_RATE {
             true => equal_rate,
             false => compute_rate((self.rank_count / SENDER_DIVISOR).max(MIN_SENDER_COUNT)),
         }
@@ -151,9 +150,8 @@ mod tests {
     #[test]
     fn rank_of_a_large_site_has_more_than_an_equal_part_if_the_lane_has_room() {
         let compute_rates = |rank_count| {
-            let create_link = |control_load| LinkReport { control_load, ..create_report(20 << 23) };
-            [ControlLoad::Normal, ControlLoad::Busy]
-                .map(|load| InlineBudget::new(rank_count).follow_link(create_link(load)) >> 10)
+            let create_link = |is_control_lane_busy| LinkReport { is_control_lane_busy, ..create_report(20 << 23) };
+            [false, true].map(|is_busy| InlineBudget::new(rank_count).follow_link(create_link(is_busy)) >> 10)
         };
         assert_eq!([64, 512, 4096, 8192].map(compute_rates), [[128, 128], [64, 16], [32, 2], [1, 1]]);
     }

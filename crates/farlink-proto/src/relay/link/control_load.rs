@@ -2,8 +2,6 @@
 
 use std::time::Duration;
 
-use super::estimate::Measurement;
-use super::rate::SLOW_CAPACITY;
 use crate::Time;
 use crate::rank::send::inline_budget::CAPACITY_DIVISOR;
 
@@ -17,11 +15,6 @@ const SHARE_FACTOR: f64 = 3.0;
 /// The lane is busy once it has exceeded its part by the bytes of this duration, and then stays so for that duration.
 const MAX_BURST_DURATION: Duration = Duration::from_millis(500);
 const BUSY_DURATION: Duration = Duration::from_secs(10);
-/// A queue stands if every heartbeat of a period has more than this delay.
-const MAX_IDLE_QUEUE_DELAY: Duration = Duration::from_millis(10);
-const CONGESTION_PERIOD: Duration = Duration::from_millis(250);
-/// The capacity limit doubles in this time, until it reaches the link's estimate.
-const LIMIT_DOUBLING_TIME: Duration = Duration::from_secs(10);
 
 /// Follows the congestion window of a control connection, which at most doubles in a round trip, and shrinks while unused.
 #[derive(Default)]
@@ -75,50 +68,6 @@ impl ShareMeter {
 
     pub fn is_busy(&self, now: Time) -> bool {
         now < self.busy_end
-    }
-}
-
-/// Limits the capacity that the inline budgets assume, after the control lane has met a standing queue.
-///
-/// Only a backlog of bulk frames lowers the link's estimate. Without this limit, inline payloads and their copies would keep
-/// overflowing a link that has slowed (journal/bug-inline-stream-on-a-slowed-link.md).
-#[derive(Default)]
-pub(super) struct CongestionMeter {
-    period_start: Time,
-    /// The bytes of this period, with their copies.
-    sent_bytes: u64,
-    has_standing_queue: bool,
-    /// The limit in bytes per second, and when it had that value.
-    limit: Option<(f64, Time)>,
-}
-
-impl CongestionMeter {
-    pub fn add_bytes(&mut self, length: u64) {
-        self.sent_bytes += length;
-    }
-
-    /// Handles the `measurement` after a heartbeat, at a site with `relay_count` serving relays and an estimated `capacity`.
-    pub fn handle_feedback(&mut self, now: Time, measurement: Measurement, relay_count: usize, capacity: f64) {
-        let bulk_rate = measurement.delivery_rate;
-        match self.compute_limit(now) {
-            Some(limit) if limit.max(bulk_rate) >= capacity => self.limit = None,
-            Some(limit) if bulk_rate > limit => self.limit = Some((bulk_rate, now)),
-            _ => {}
-        }
-        self.has_standing_queue &= measurement.queue_delay > MAX_IDLE_QUEUE_DELAY;
-        let duration = now - self.period_start;
-        if duration < CONGESTION_PERIOD {
-            return;
-        }
-        let control_rate = self.sent_bytes as f64 * relay_count as f64 / duration.as_secs_f64();
-        // Otherwise the queue is that of bulk frames or of other flows.
-        let is_congested = self.has_standing_queue && control_rate > bulk_rate.max(SLOW_CAPACITY);
-        let limit = if is_congested { Some((control_rate + bulk_rate, now)) } else { self.limit };
-        *self = Self { period_start: now, sent_bytes: 0, has_standing_queue: true, limit };
-    }
-
-    pub fn compute_limit(&self, now: Time) -> Option<f64> {
-        self.limit.map(|(limit, time)| limit * (now - time).div_duration_f64(LIMIT_DOUBLING_TIME).exp2())
     }
 }
 

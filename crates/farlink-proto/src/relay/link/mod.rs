@@ -29,7 +29,7 @@ mod transport;
 use std::time::Duration;
 
 use self::control_lane::ControlLane;
-use self::control_load::{CongestionMeter, ShareMeter};
+use self::control_load::ShareMeter;
 use self::dial_schedule::DialSchedule;
 use self::estimate::LinkEstimate;
 use self::limit::LimitMeter;
@@ -54,7 +54,7 @@ use super::siblings::Siblings;
 use super::succession::SuccessorProbes;
 use super::timers::Timer;
 use crate::wire::handshake::{RelayIdentity, decode_answer};
-use crate::wire::hop::{ControlLoad, DeliveryState, PeerHeartbeat, PeerMessage, RouteMessage, SlotReports};
+use crate::wire::hop::{PeerHeartbeat, PeerMessage, RouteMessage, SlotReports};
 use crate::wire::routed::{JOIN_RUN_ID, PROBING_FAILURE_COUNT, Route};
 use crate::{Action, ConnectError, ConnectionId, Frame, Lane, Refusal, Time, TransportSample, WireError};
 
@@ -93,7 +93,6 @@ pub(crate) struct SiteLink {
     bulk: BulkSender,
     control: ControlLane,
     control_share: ShareMeter,
-    control_congestion: CongestionMeter,
     transport: LinkTransport,
     /// The send time of the newest heartbeat that a peer has echoed, and of the newest confirmation of bulk bytes.
     echo_time: Time,
@@ -119,7 +118,6 @@ impl SiteLink {
             bulk: BulkSender::default(),
             control: ControlLane::default(),
             control_share: ShareMeter::default(),
-            control_congestion: CongestionMeter::default(),
             transport: LinkTransport::new(context, site),
             echo_time: Time(0),
             progress_time: None,
@@ -184,12 +182,8 @@ impl SiteLink {
         self.control.get_overflow_time().max(self.peer_overflow_time)
     }
 
-    pub fn get_control_load(&self, now: Time) -> ControlLoad {
-        match self.control_congestion.compute_limit(now) {
-            Some(limit) if limit < self.estimate.estimate_capacity() => ControlLoad::Congested(limit as u64),
-            _ if self.control_share.is_busy(now) => ControlLoad::Busy,
-            _ => ControlLoad::Normal,
-        }
+    pub fn is_control_lane_busy(&self, now: Time) -> bool {
+        self.control_share.is_busy(now)
     }
 
     pub fn has_payload(&self) -> bool {
@@ -434,14 +428,6 @@ impl SiteLink {
         let (send_time, input_age) = (heartbeat.timestamp.get_send_time(now), heartbeat.get_bulk_input_age());
         self.echo_time = self.echo_time.max(heartbeat.echo_time.unwrap_or_default().min(now));
         self.peer_overflow_time = self.peer_overflow_time.max(heartbeat.is_overflowing.then_some(now));
-        // The peer's ranks stay reachable through another one, so no change of the routes tells their senders of the loss.
-        let is_alternative = |(other_index, other): (usize, &Peer)| other_index != index && other.is_live();
-        if heartbeat.delivery_state == DeliveryState::WithoutLan
-            && !self.peers[index].has_lost_lan()
-            && self.peers.iter().enumerate().any(is_alternative)
-        {
-            context.record_disruption();
-        }
         let peer = &mut self.peers[index];
         let confirmation = peer.handle_heartbeat(now, context, &self.estimate, heartbeat)?;
         // A one-way time would rest on the peer's estimate of this clock, which a queue biases toward a faster link.
@@ -465,9 +451,6 @@ impl SiteLink {
         }
         feedback::update_estimate(now, context, &mut self.estimate, &mut self.peers);
         if !self.estimate.is_slow() {
-            let (measurement, capacity) = (self.estimate.get_measurement(), self.estimate.estimate_capacity());
-            let relay_count = self.estimate.get_controller().get_serving_count();
-            self.control_congestion.handle_feedback(now, measurement, relay_count, capacity);
             self.bulk.padding.update_warm_up(now, &mut self.estimate);
             if self.transport.update_stream_counts(now, context, &self.estimate, &self.peers) {
                 self.estimate.get_controller_mut().repeat_probing();
@@ -543,7 +526,6 @@ impl SiteLink {
             let is_lossy = self.transport.get_stream_counts().needs_udp_control;
             let sent_bytes = self.control.flush_frames(now, context, &self.estimate, &mut self.peers, is_lossy);
             self.bulk.charge_rate_cap(now, &self.estimate, sent_bytes);
-            self.control_congestion.add_bytes(sent_bytes);
         }
     }
 

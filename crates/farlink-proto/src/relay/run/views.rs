@@ -161,7 +161,7 @@ impl ViewSources<'_> {
                 is_probe_overdue: self.prober.is_probe_overdue(now, site),
                 acknowledgment_ages,
                 overflow_age,
-                control_load: link.get_control_load(now),
+                is_control_lane_busy: link.is_control_lane_busy(now),
                 contact,
             };
         }

@@ -175,12 +175,7 @@ impl Peer {
     }
 
     fn is_isolated(&self) -> bool {
-        self.has_lost_lan()
-            || self.session.get_heartbeat().is_some_and(|heartbeat| heartbeat.delivery_state == DeliveryState::Isolated)
-    }
-
-    pub(super) fn has_lost_lan(&self) -> bool {
-        self.session.get_heartbeat().is_some_and(|heartbeat| heartbeat.delivery_state == DeliveryState::WithoutLan)
+        self.session.get_heartbeat().is_some_and(|heartbeat| heartbeat.delivery_state == DeliveryState::Isolated)
     }
 
     /// Returns whether the peer has measured its direction as too slow for the fast state.
