@@ -1,6 +1,6 @@
 # The differential test met four races between Open MPI's threads
 
-**Found by** a whole run of CI, whose differential stage failed under one of Open MPI 4.1.4's transports. Only the end of its log was kept, so **the failing seed is unknown**, and the races below are its likely cause, not a proven one.
+**Found by** a whole run of CI, whose differential stage failed under one of Open MPI 4.1.4's transports. Only the end of its log was kept, so **the failing seed is unknown**, and so is which of five causes it met: one of the races below, or the timeout of a launch.
 Two earlier runs of CI had passed although each showed one of them, because it came in the native run.
 
 **Why such a race fails the test.** Each program runs once natively and twice across sites. A violation across sites counts as the library's own only if one of 101 native runs has it too, which a rare race escapes.
@@ -19,14 +19,19 @@ Two earlier runs of CI had passed although each showed one of them, because it c
 **Not reproduced across sites.** With the former generator, 3,647 runs across sites had no violation. Another 1,068 ran on a machine with a load average above 200, where 13 launches exceeded a shortened timeout.
 Across sites, each native library has fewer ranks, and the exchange between sites aligns them before a constructor.
 
+**The timeout of a launch.** An independent, model-run check of this entry took those 13 for the likelier cause. A launch of 42 programs had 222 s in all, although each program has 120 s, and its expiry counts as a crash.
+With faults on a busy machine, launches took up to 167 s; in CI's own runs here, up to 69 s. A launch now has 15 s for each program instead of 1 s. Each program's own timeout, which detects a hang, is unchanged.
+
 **Fix.** The generator avoids these calls under those libraries.
 
 - Under Open MPI 4 and 5, threads that run the same steps still call constructors at once, but each on one parent, and they create no intercommunicator. In other programs with threads, only the first thread calls constructors.
 - Under Open MPI with UCX, programs with threads neither cancel a receive that a message can match, nor free an active request, nor have persistent requests.
 
+The same check found that the step that disconnects still freed active sends; it no longer does.
+
 Natively, 22,251 runs under UCX and 29,901 under `ob1` then had no violation. The tester also ends its output with each failure, so that the end of a log names the seed.
 
 **Rejected.** Recognizing these races by their symptoms would keep the programs, but a rule for hangs in concurrent constructors would also hide a deadlock of Farlink's. More native repeats only move the threshold.
 
-**Cost.** Under Open MPI, the differential test no longer has concurrent constructors on several parents, concurrent `MPI_Intercomm_create`, or callbacks in concurrent threads; that concerns 61 of CI's 250 programs. MPICH 4 and 5 and Intel MPI
-still run them. The omitted requests still run with threads under every other library and transport but libfabric. A user's program can meet these races at a site, as it can natively.
+**Cost.** Under Open MPI, the differential test no longer has concurrent constructors on several parents, concurrent `MPI_Intercomm_create`, or callbacks in concurrent threads; that concerns 61 of CI's 250 programs. MPICH 4 and 5
+still run them, but cannot cover Farlink's own code for Open MPI. Programs with concurrent constructors fell from 56 to 33, also across sites. The omitted requests still run with threads under every other library and transport but libfabric. A user's program can meet these races at a site, as it can natively.

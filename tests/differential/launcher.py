@@ -81,8 +81,9 @@ class Launcher:
     def build_command(self, job: Job, mode: str, seed: int, directory: Path, program_count: int) -> list[str]:
         mpirun = f"mpirun.{remove_transport(self.library)} {LIBRARIES[self.library][0]} -np"
         program = [str(self.interpreter), "multiple" if job.has_threads else "single", str(self.timeout)]
-        # The interpreter's own timeout ends a program that hangs. This one is for the start and the exit.
-        timeout = f"{60 + self.timeout + program_count}s"
+        # The interpreter's own timeout ends a program that hangs. This one is for the start and the exit, so it must
+        # exceed the time of all programs: up to 4 s each with faults on a busy machine.
+        timeout = f"{60 + self.timeout + 15 * program_count}s"
         if mode == "native":
             return [
                 "timeout",

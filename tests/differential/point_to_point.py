@@ -131,6 +131,8 @@ class Exchange:
         self.builder, self.communicator = builder, communicator
         self.precedes_disconnect = precedes_disconnect
         self.has_freed_sends = precedes_disconnect or builder.draw_feature("freed_requests", 0.3)
+        if self.has_freed_sends and "threads" in builder.features and builder.avoids("threaded_free"):
+            self.has_freed_sends = False
         self.freed_sends: list[Transfer] = []
         # Which side may block: the other has started all of its operations first, or there is one receiver and one tag.
         self.blocking_side = "receives" if precedes_disconnect else builder.choose("receives", "sends", "both")
