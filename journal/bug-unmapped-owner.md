@@ -8,7 +8,9 @@
 
 **Fix.** Only directories keep that exception. A job file with a `command` sensor and an unmapped owner is refused, with the advice to copy it.
 
-**Cost.** In such a namespace, root's job file is refused too if it has a command for that relay.
+An independent, model-run test then ran the relay under the overflow id itself, where every unmapped owner looked like its own user. That is refused too.
+
+**Cost.** In such a namespace, root's job file is refused too if it has a command for that relay. A relay that has the overflow id there can run no sensor command.
 
 **Still open** for the directories above `TMPDIR`. These options were not built:
 
@@ -18,4 +20,4 @@
 | Accept only `/`, `/tmp` and `/dev/shm` | It refuses a user's own directory below root's `/scratch/users`, which works today in rootless containers |
 | Preload an open descriptor | The path would be valid only while its process lives, and the records beside the library need the directory too |
 
-**Tests.** `unmapped_owner_of_a_file_is_another_user` and `known_issue_unmapped_owner_of_an_ancestor_counts_as_root`, in `farlink-config`.
+**Tests.** `unmapped_owner_of_a_file_is_another_user`, its variant for an unmapped process, and `known_issue_unmapped_owner_of_an_ancestor_counts_as_root`, in `farlink-config`.

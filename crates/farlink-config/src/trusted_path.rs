@@ -36,7 +36,9 @@ fn check_ancestors_for_user(directory: &Path, user_id: Uid) -> io::Result<()> {
 ///
 /// An unmapped owner may be any user. Unlike the directories above it, a file can be replaced by a copy.
 pub(crate) fn is_writable_by_others(path: &Path, metadata: &Metadata) -> bool {
-    !is_trusted_owner(metadata.uid(), geteuid()) || permits_other_writers(path, metadata, geteuid())
+    let (owner, user_id) = (metadata.uid(), geteuid());
+    // This process may have the id that stands for every unmapped owner.
+    !is_trusted_owner(owner, user_id) || is_unmapped_user(owner) || permits_other_writers(path, metadata, user_id)
 }
 
 fn is_trusted_owner(owner: u32, user_id: Uid) -> bool {
@@ -88,7 +90,7 @@ mod tests {
     use super::*;
 
     /// Runs the calling test again in a user namespace, where `check_path` gets a directory with an unmapped owner.
-    fn run_with_unmapped_owner(check_path: impl FnOnce(&Path)) {
+    fn run_with_unmapped_owner(mapping: &str, check_path: impl FnOnce(&Path)) {
         const PATH_VARIABLE: &str = "FARLINK_TEST_UNMAPPED_PATH";
         if let Some(path) = std::env::var_os(PATH_VARIABLE) {
             assert!(is_unmapped_user(fs::metadata(&path).unwrap().uid()));
@@ -103,20 +105,27 @@ mod tests {
             "/".into()
         };
         let mut command = Command::new("unshare");
-        command.arg("--map-root-user").arg(std::env::current_exe().unwrap()).env(PATH_VARIABLE, path);
+        command.arg(mapping).arg(std::env::current_exe().unwrap()).env(PATH_VARIABLE, path);
         let output = command.args(["--exact", std::thread::current().name().unwrap()]).output().unwrap();
         assert!(String::from_utf8_lossy(&output.stdout).contains(" 1 passed"), "{output:?}");
     }
 
     #[test]
     fn unmapped_owner_of_a_file_is_another_user() {
-        run_with_unmapped_owner(|path| assert!(is_writable_by_others(path, &path.metadata().unwrap())));
+        run_with_unmapped_owner("--map-root-user", |path| {
+            assert!(is_writable_by_others(path, &path.metadata().unwrap()))
+        });
+    }
+
+    #[test]
+    fn unmapped_owner_of_a_file_is_another_user_for_an_unmapped_process() {
+        run_with_unmapped_owner("--user", |path| assert!(is_writable_by_others(path, &path.metadata().unwrap())));
     }
 
     /// Only the directories of the host's root should be accepted, but every unmapped owner has the same id.
     #[test]
     fn known_issue_unmapped_owner_of_an_ancestor_counts_as_root() {
-        run_with_unmapped_owner(|path| check_ancestors(path).unwrap());
+        run_with_unmapped_owner("--map-root-user", |path| check_ancestors(path).unwrap());
     }
 
     #[test]
