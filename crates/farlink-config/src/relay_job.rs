@@ -7,8 +7,8 @@ use crate::error::read_text_with_metadata;
 use crate::trusted_path::is_writable_by_others;
 use crate::{ConfigError, Job, SensorSource, format_size};
 
-/// A relay exceeds a smaller `relay_memory`, because its process alone takes about 17 MiB.
-const MIN_RELAY_MEMORY: u64 = 24 << 20;
+/// A relay exceeds a smaller `relay_memory`, because its process alone takes over 20 MiB under traffic.
+const MIN_RELAY_MEMORY: u64 = 32 << 20;
 
 impl Job {
     /// Like [`Job::load`], for a process that runs the relay `relay_name` or reads its sensors.

@@ -6,8 +6,8 @@ use std::{fs, io};
 
 use farlink_config::{Job, limits, machine_memory};
 
-/// The resident memory of a relay without traffic, with a margin. Most of it is the pages of the executable.
-const PROCESS_BYTES: u64 = 20 << 20;
+/// The resident memory of a busy relay that no budget counts, with a margin. Most of it is the pages of the executable.
+const PROCESS_BYTES: u64 = 26 << 20;
 /// From this `relay_memory` on, the part that the engine's budgets leave free covers `PROCESS_BYTES`.
 const AMPLE_RELAY_MEMORY: u64 = 256 << 20;
 /// With less, the engine could not grant one frame of the greatest length.

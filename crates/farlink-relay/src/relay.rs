@@ -289,13 +289,9 @@ fn select_bulk_worker_count(job: &Job, requested_count: Option<usize>) -> usize 
     let core_count = std::thread::available_parallelism().map_or(1, usize::from);
     let count = requested_count.unwrap_or(core_count.min(MAX_DEFAULT_BULK_WORKER_COUNT));
     let relay_memory = job.relay_memory.unwrap_or_else(memory::find_default_cap);
-    let max_count = match memory::compute_max_worker_count(relay_memory) {
-        // Below 32 MiB, the margin of the process itself covers only one thread.
-        0 | 1 => 1,
-        covered_count => covered_count.max(MAX_DEFAULT_BULK_WORKER_COUNT),
-    };
-    if requested_count.is_some() && count > max_count {
-        tracing::warn!("--threads {count} would exceed relay_memory, so the relay uses {max_count}");
+    let max_count = memory::compute_max_worker_count(relay_memory).max(MAX_DEFAULT_BULK_WORKER_COUNT);
+    if count > max_count {
+        tracing::warn!("--threads {count} would exceed relay_memory, so the relay uses {max_count} threads");
     }
     count.min(max_count)
 }

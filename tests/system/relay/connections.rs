@@ -33,15 +33,6 @@ fn relay_has_a_lan_thread_for_each_bulk_thread_up_to_four() {
 }
 
 #[test]
-fn relay_with_the_least_relay_memory_has_one_bulk_thread() {
-    let mut deployment = Deployment::new([1, 1], [1, 1]);
-    deployment.job.relay_memory = Some(24 << 20);
-    let relay = deployment.start_relay_with(&deployment.job, 0, &["--threads", "4"]);
-    wait_until(|| relay.read_log().contains("so the relay uses 1"));
-    wait_until(|| count_threads(&relay, "farlink-bulk-") == 1);
-}
-
-#[test]
 fn relay_has_no_more_bulk_threads_than_relay_memory_covers() {
     let mut deployment = Deployment::new([1, 1], [1, 1]);
     for (relay_index, relay_memory, expected_count) in [(0, 32 << 20, 4), (1, 128 << 20, 8)] {

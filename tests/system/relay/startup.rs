@@ -97,6 +97,6 @@ fn relay_refuses_a_relay_memory_that_its_process_would_exceed() {
     for output in
         [offline_output, expect_output(command, 2), deployment.run_command(&["check", "--name", "ocean-1"], 1)]
     {
-        assert_contains(&output, "relay_memory = 16 MiB is below the 24 MiB that a relay needs");
+        assert_contains(&output, "relay_memory = 16 MiB is below the 32 MiB that a relay needs");
     }
 }

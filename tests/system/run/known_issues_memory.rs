@@ -14,7 +14,7 @@ workload = { exchanges = 2, bytes = '100 MB', pairs = 16 }";
 fn relay_stays_within_a_small_relay_memory() {
     let directory = TempDir::new().unwrap();
     let path = directory.path().join("scenario.toml");
-    for relay_memory in ["24 MiB", "32 MiB"] {
+    for relay_memory in ["32 MiB", "40 MiB"] {
         fs::write(&path, SCENARIO.replace("16 MiB", relay_memory)).unwrap();
         expect_report(&mut create_run_command(&[], &path), 0);
     }

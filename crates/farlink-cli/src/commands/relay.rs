@@ -53,7 +53,7 @@ pub struct Arguments {
     /// When this relay's job ends, for the warning of `farlink launch` [default: the end of the Slurm job]
     #[arg(long, value_name = "TIME", value_parser = parse_deadline, overrides_with = "deadline")]
     deadline: Option<SystemTime>,
-    /// Threads for bulk connections; above 4, at most one for each 16 MiB of relay_memory, and only one below 32 MiB [default: the number of cores, at most 4]
+    /// Threads for bulk connections; above 4, at most one for each 16 MiB of relay_memory [default: the number of cores, at most 4]
     #[arg(long, value_name = "COUNT", value_parser = 1..=DriverOptions::MAX_BULK_WORKER_COUNT as i64)]
     threads: Option<i64>,
     /// Serve Prometheus metrics without authentication; a bare port binds 127.0.0.1
