@@ -87,9 +87,9 @@ Bugs:
 - [A wildcard receive waited for room behind a cut-off site or a stream](bug-wildcard-waits-for-room.md)
 - [A wildcard loop over two tags never took a long message beside a stream](bug-wildcard-starves-over-two-tags.md)
 - [A control message waited for a field that a wildcard receive selects](bug-control-waits-behind-wildcard.md)
-- [A double-buffered wildcard server stopped its site-local traffic for an outage](bug-early-match-stops-local-traffic.md)
-- [A blocking wildcard probe of a control message waited for a field](bug-probe-waits-behind-wildcard.md)
-- [A cut-off site kept another site's message behind the envelope limit](bug-held-message-stops-demands.md)
+- [A double-buffered wildcard server stops its site-local traffic for an outage (open)](bug-early-match-stops-local-traffic.md)
+- [A blocking wildcard probe of a control message waits for a field (open)](bug-probe-waits-behind-wildcard.md)
+- [A cut-off site keeps another site's message behind the envelope limit (open)](bug-held-message-stops-demands.md)
 - [A repeated demand let any number of envelopes pass the limit](bug-repeated-demand-passes-limit.md)
 - [`MPI_Mrecv` completed before an earlier receive of its channel](bug-matched-receive-order.md)
 - [A failed scope waited for a whole outage](bug-scope-waits-for-matched-receive.md)

@@ -8,6 +8,6 @@
 
 **Fix.** A wildcard matches a message without its payload if a complete message of another tag waits behind it, and a further posted receive selects that one. A rank's only receive is therefore never matched this way.
 
-**Cost.** If an outage follows, that wildcard waits for it, so [only an awaited receive counts](bug-early-match-stops-local-traffic.md). The search covers 128 messages, since it runs for each chunk: `known_issue_control_message_waits_behind_more_than_128_fields_for_wildcard_receives`.
+**Cost.** If an outage follows, that wildcard [waits for it](bug-early-match-stops-local-traffic.md). The search covers 128 messages, since it runs for each chunk: `known_issue_control_message_waits_behind_more_than_128_fields_for_wildcard_receives`.
 
 **Tests.** `control_message_passes_fields_that_wildcard_receives_select`. `only_wildcard_receive_stays_unmatched_before_a_control_message` guards the behavior in an outage.

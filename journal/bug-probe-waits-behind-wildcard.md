@@ -1,14 +1,15 @@
-# A blocking wildcard probe of a control message waited for a field
+# A blocking wildcard probe of a control message waits for a field (open)
 
-**Found by** an independent, model-run test of [the previous fix](bug-control-waits-behind-wildcard.md).
+**Found by** an independent, model-run test of [an earlier fix](bug-control-waits-behind-wildcard.md).
 
-**Symptom.** Behind a 40 MB field for `MPI_Irecv(MPI_ANY_SOURCE)`, `MPI_Probe(MPI_ANY_SOURCE, MPI_ANY_TAG)` found 4 bytes of another tag after 3.4 s instead of 0.06 s.
+**Symptom.** Behind a 40 MB field for `MPI_Irecv(MPI_ANY_SOURCE)`, `MPI_Probe(MPI_ANY_SOURCE, MPI_ANY_TAG)` finds 4 bytes of another tag after 3.4 s. If the receive names its source, that takes 0.06 s.
 
-**Cause.** Only a posted receive made the field match early. The probe waited for the payload of the first message that it selected, although that was for the receive.
+**Cause.** Only a posted receive makes the field match early. The probe waits for the payload of the first message that it selects, although that is for the receive.
 
-**Fix.** A blocking probe makes held messages match if a complete one of another tag that it selects waits behind them. The probes that only decide whose turn it is, as before posting a receive, match nothing.
+**Attempt.** In commit 6cf0e8cb, a blocking probe made held messages match if a complete one of another tag that it selected waited behind them, so it no longer waited for the field. If an outage followed, the field's receive waited for it.
 
-**Cost.** If an outage follows, the field's receive waits for it.
+**Why it was undone.** The commit caused [four regressions](bug-early-match-stops-local-traffic.md) in healthy jobs, and was reverted whole. None was traced to this part, but no time was left for an independent test of it alone.
 
-**Tests.** `blocking_wildcard_probe_finds_a_control_message_behind_a_field_that_a_wildcard_receive_selects`.
-`blocking_wildcard_probe_leaves_a_receive_unmatched_without_a_control_message_that_it_selects` guards the behavior in an outage.
+**Untested suggestion.** Restore only `await_payloads` and `find_blocked_source`, with their callers and tests.
+
+**Test.** `known_issue_blocking_wildcard_probe_of_a_control_message_waits_for_a_field_that_a_wildcard_receive_selects`.

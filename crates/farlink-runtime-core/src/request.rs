@@ -2,7 +2,7 @@
 
 use std::any::Any;
 use std::fmt;
-use std::sync::atomic::{AtomicBool, AtomicU8, AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::task::Waker;
 use std::time::Instant;
 
@@ -41,8 +41,6 @@ struct Shared {
     is_complete: AtomicBool,
     /// Whether this is a wildcard receive that only a send of the rank to itself can still match.
     is_exhausted: AtomicBool,
-    /// `AWAITED`, except for a wildcard receive on both paths that the program has neither waited for nor tested.
-    wait_state: AtomicU8,
     /// The id of a receive on each [`Path`], or `NO_ID`.
     receive_ids: [AtomicU64; 2],
     /// The sequence number of a send above `MAX_UNRECEIVED_LENGTH`, or `NO_ID`.
@@ -51,11 +49,6 @@ struct Shared {
 }
 
 const NO_ID: u64 = u64::MAX;
-
-const AWAITED: u8 = 0;
-const UNAWAITED: u8 = 1;
-/// Like `UNAWAITED`, after [`farlink_proto::MatchGate::report_blocked`].
-const BLOCKED: u8 = 2;
 
 #[derive(Default)]
 struct Outcome {
@@ -107,8 +100,7 @@ impl Request {
         let (is_complete, receive_ids) = (AtomicBool::new(completion.is_some()), [NO_ID; 2].map(AtomicU64::new));
         let outcome = Mutex::new(Outcome { completion, ..Outcome::default() });
         let (is_exhausted, send_sequence) = (AtomicBool::new(false), AtomicU64::new(NO_ID));
-        let wait_state = AtomicU8::new(AWAITED);
-        Self(Arc::new(Shared { is_complete, is_exhausted, wait_state, receive_ids, send_sequence, outcome }))
+        Self(Arc::new(Shared { is_complete, is_exhausted, receive_ids, send_sequence, outcome }))
     }
 
     /// See [`farlink_codec::prefetch_value`].
@@ -151,16 +143,14 @@ impl Request {
         self.store_waker(waker, false);
     }
 
-    /// Like [`set_waker`](Self::set_waker), but wakes earlier if the receive becomes [exhausted](Self::is_exhausted), or
-    /// needs a call of [`set_awaited`](Self::set_awaited).
+    /// Like [`set_waker`](Self::set_waker), but wakes earlier if the receive becomes [exhausted](Self::is_exhausted).
     pub fn set_stall_waker(&self, waker: Waker) {
         self.store_waker(waker, true);
     }
 
     fn store_waker(&self, waker: Waker, wakes_when_exhausted: bool) {
         let mut outcome = self.0.outcome.lock();
-        let is_blocked = || self.0.wait_state.load(Ordering::Acquire) == BLOCKED;
-        if self.is_complete() || (wakes_when_exhausted && (self.is_exhausted() || is_blocked())) {
+        if self.is_complete() || (wakes_when_exhausted && self.is_exhausted()) {
             drop(outcome);
             waker.wake();
         } else {
@@ -177,33 +167,8 @@ impl Request {
 
     /// The caller then notifies the endpoint's waiters.
     pub fn set_exhausted(&self) {
-        self.0.is_exhausted.store(true, Ordering::Release);
-        self.wake_stall_waker();
-    }
-
-    pub(crate) fn set_unawaited(&self) {
-        self.0.wait_state.store(UNAWAITED, Ordering::Release);
-    }
-
-    #[inline]
-    pub(crate) fn is_awaited(&self) -> bool {
-        self.0.wait_state.load(Ordering::Acquire) == AWAITED
-    }
-
-    /// Records that the program waits for the operation or tests it. Returns whether the wide-area path must be told.
-    #[inline]
-    pub fn set_awaited(&self) -> bool {
-        !self.is_awaited() && self.0.wait_state.swap(AWAITED, Ordering::AcqRel) == BLOCKED
-    }
-
-    /// Returns whether the receive was neither awaited nor blocked. The caller then notifies the endpoint's waiters.
-    pub(crate) fn set_blocked(&self) -> bool {
-        let result = self.0.wait_state.compare_exchange(UNAWAITED, BLOCKED, Ordering::AcqRel, Ordering::Acquire);
-        result.inspect(|_| self.wake_stall_waker()).is_ok()
-    }
-
-    fn wake_stall_waker(&self) {
         let mut outcome = self.0.outcome.lock();
+        self.0.is_exhausted.store(true, Ordering::Release);
         let waker = if outcome.wakes_when_exhausted { outcome.waker.take() } else { None };
         drop(outcome);
         if let Some(waker) = waker {

@@ -39,7 +39,6 @@ pub fn split_receive(
     paths: [Path; 2],
     decided_requests: Sender<Request>,
 ) -> [(ReceiveRequest, Branch); 2] {
-    request.set_unawaited();
     let wildcard = Arc::new(Wildcard {
         request: request.clone(),
         owner: AtomicU8::new(NO_OWNER),
@@ -94,14 +93,6 @@ impl MatchGate for Branch {
         }
         // The rank may still send to itself.
         false
-    }
-
-    fn is_awaited(&self) -> bool {
-        self.wildcard.request.is_awaited()
-    }
-
-    fn report_blocked(&self) -> bool {
-        self.wildcard.request.set_blocked()
     }
 }
 

@@ -299,14 +299,6 @@ impl Endpoint {
         }
     }
 
-    /// Records that the program waits for `request` or tests it. See [`farlink_proto::MatchGate::is_awaited`].
-    #[inline]
-    pub fn mark_awaited(&self, request: &Request) {
-        if request.set_awaited() {
-            self.wide_area.retry_held_messages();
-        }
-    }
-
     /// Returns [`Error::PeerFinalized`] for an unmatched wildcard receive that nothing but a future send of this rank to
     /// itself can match. Only a caller that is about to block can tell whether such a send may follow.
     #[inline]
@@ -435,7 +427,6 @@ impl Endpoint {
     /// If the outcome has already been taken.
     #[inline]
     pub fn wait_request(&self, request: &mut Request) -> Completion {
-        self.mark_awaited(request);
         self.wait_until(None, || {
             request.is_complete() || (self.fail_stalled_receive(request) && request.is_complete())
         });

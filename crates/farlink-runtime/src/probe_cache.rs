@@ -23,8 +23,6 @@ pub enum ProbeScope {
     Envelope,
     /// Its payload, so that its receive does not depend on the link. The probe is pending until then.
     Payload,
-    /// Like `Payload`, for a probe that blocks. See [`farlink_proto::RankEngine::await_payloads`].
-    AwaitedPayload,
 }
 
 #[derive(Default)]

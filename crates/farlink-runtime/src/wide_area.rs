@@ -514,10 +514,6 @@ impl WideAreaEndpoint {
         self.register_receive(target, |engine, now| engine.post_receive(now, receive));
     }
 
-    pub(crate) fn retry_held_messages(&self) {
-        self.with_engine(|engine, _| engine.retry_held_messages());
-    }
-
     pub(crate) fn revoke_job(&self) {
         self.with_engine(|engine, now| engine.revoke_job(now));
     }
@@ -585,12 +581,7 @@ impl WideAreaEndpoint {
     ) -> ProbeResult<T> {
         let probe = || {
             self.with_engine(|engine, _| {
-                let lacks_payloads = match scope {
-                    ProbeScope::Envelope => false,
-                    ProbeScope::Payload => engine.lacks_payloads(pattern, group),
-                    ProbeScope::AwaitedPayload => engine.await_payloads(pattern, group),
-                };
-                if lacks_payloads {
+                if scope == ProbeScope::Payload && engine.lacks_payloads(pattern, group) {
                     return Ok(Poll::Pending);
                 }
                 let found = probe(engine)?;

@@ -251,7 +251,7 @@ impl Communicator {
     pub fn probe_message(&self, source: impl Into<Source>, tag: impl Into<Tag>) -> Result<Status> {
         let (source, tag) = (source.into(), tag.into());
         let (pattern, group) = self.create_pattern(source, tag)?;
-        let poll = || self.get_endpoint().poll_probe(&pattern, group.map(Arc::as_ref), ProbeScope::AwaitedPayload);
+        let poll = || self.get_endpoint().poll_probe(&pattern, group.map(Arc::as_ref), ProbeScope::Payload);
         if let Ok(Poll::Ready(Some(envelope))) = poll() {
             return self.convert_result(Ok(envelope));
         }

@@ -76,7 +76,6 @@ impl<B> Request<B> {
     /// Returns whether the operation has completed, so that [`wait_completion`](Self::wait_completion) returns at once.
     pub fn test_completion(&self) -> bool {
         self.operation.is_complete() || {
-            self.communicator.get_endpoint().mark_awaited(&self.operation);
             self.communicator.get_endpoint().poll_progress();
             self.operation.is_complete()
         }
@@ -141,7 +140,6 @@ impl<K, B> RequestSet<K, B> {
     pub fn insert(&mut self, key: K, request: Request<B>) {
         let endpoint = self.communicator.get_or_insert_with(|| request.communicator.clone()).get_endpoint();
         assert!(std::ptr::eq(endpoint, request.communicator.get_endpoint()), "request belongs to another session");
-        endpoint.mark_awaited(&request.operation);
         self.is_stalled = false;
         self.queue.insert_request(&request.operation.clone(), (key, request));
     }

@@ -33,14 +33,6 @@ fn wildcards_take_local_messages_in_an_outage_that_cuts_off_a_payload() {
 }
 
 #[test]
-fn wildcard_matches_an_incomplete_field_only_while_the_program_awaits_the_control_message_behind_it() {
-    let mut fixture = Fixture::new([Mpi::OpenMpi, Mpi::Mpich], "wildcards_before_control.c", &[]);
-    fixture.link_rate = "2 Mbps";
-    let outcome = fixture.run_program("compression = false", &[]);
-    assert!(fixture.directory.path().join("checkpoint-0").exists(), "{}", outcome.output);
-}
-
-#[test]
 fn probes_and_cancellations_see_a_message_that_a_native_one_has_overtaken() {
     for mpi in [Mpi::OpenMpi, Mpi::Mpich] {
         let outcome = Fixture::new([mpi; 2], "order_across_paths.c", &[]).expect_success("", &[]);

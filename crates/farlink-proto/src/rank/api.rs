@@ -132,18 +132,6 @@ pub trait MatchGate: Send + Sync {
     fn report_exhausted(&self) -> bool {
         false
     }
-
-    /// Returns whether the program has waited for the receive or tested it. Only then does an earlier receive match a
-    /// message without its payload for this one's sake.
-    fn is_awaited(&self) -> bool {
-        true
-    }
-
-    /// Reports that the receive's message waits for such a match. Returns whether this is the first report, and the receive
-    /// is not awaited. The front end then calls [`retry_held_messages`](crate::RankEngine::retry_held_messages) once it is.
-    fn report_blocked(&self) -> bool {
-        false
-    }
 }
 
 /// Encrypts one payload in consecutive parts, so that the sender needs no copy of its plaintext.

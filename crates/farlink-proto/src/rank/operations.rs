@@ -123,17 +123,6 @@ impl RankEngine {
             && self.receiver.lacks_payloads(&mut self.pairs, pattern)
     }
 
-    /// Like [`lacks_payloads`](Self::lacks_payloads), for a probe that blocks. Posted receives first match the incomplete
-    /// messages behind which a complete one of another tag waits for the probe.
-    pub fn await_payloads(&mut self, pattern: &Pattern, group: Option<&RankSet>) -> bool {
-        self.lacks_payloads(pattern, group) && self.receiver.await_payloads(&mut self.pairs, pattern)
-    }
-
-    /// Repeats matching after a change of [`MatchGate::is_awaited`](crate::MatchGate::is_awaited).
-    pub fn retry_held_messages(&mut self) {
-        self.receiver.retry_held_messages(&mut self.pairs);
-    }
-
     /// Returns the envelope that a receive with these parameters would match next.
     pub fn probe_message(&mut self, pattern: &Pattern, group: Option<&RankSet>) -> Result<Option<Envelope>, Error> {
         self.check_running()?;

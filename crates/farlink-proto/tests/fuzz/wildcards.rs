@@ -3,16 +3,11 @@
 
 use std::any::Any;
 use std::collections::BTreeMap;
-use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use farlink_codec::Layout;
 use farlink_config::Job;
-use farlink_proto::{
-    Claim, Envelope, Error, MatchGate, OperationId, Pattern, RankEngine, RankEvent, ReceiveRequest, SendMode,
-    SendRequest,
-};
+use farlink_proto::{Envelope, Error, OperationId, Pattern, RankEvent, ReceiveRequest, SendMode, SendRequest};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
@@ -49,11 +44,7 @@ impl Program {
     }
 
     fn post_receive(&mut self, pattern: Pattern) -> OperationId {
-        self.post_gated_receive(pattern, None)
-    }
-
-    fn post_gated_receive(&mut self, pattern: Pattern, gate: Option<Arc<dyn MatchGate>>) -> OperationId {
-        let request = ReceiveRequest { pattern, group: None, gate, buffer: Box::new(Vec::new()) };
+        let request = ReceiveRequest { pattern, group: None, gate: None, buffer: Box::new(Vec::new()) };
         let operation = self.cluster.ranks[RECEIVER].post_receive(self.cluster.now, request);
         self.receives.push((operation, pattern));
         operation
@@ -338,113 +329,79 @@ fn only_wildcard_receive_stays_unmatched_before_a_control_message() {
     program.check_matches();
 }
 
-/// The gate of a receive that is also posted for site-local messages.
-#[derive(Default)]
-struct WaitGate {
-    is_awaited: AtomicBool,
-    is_blocked: AtomicBool,
-}
-
-impl MatchGate for WaitGate {
-    fn claim_receive(&self, _: &Envelope) -> Claim {
-        Claim::Granted
-    }
-
-    fn is_awaited(&self) -> bool {
-        self.is_awaited.load(Ordering::Relaxed)
-    }
-
-    fn report_blocked(&self) -> bool {
-        !self.is_awaited() && !self.is_blocked.swap(true, Ordering::Relaxed)
-    }
-}
-
-/// Returns a program in an outage, with an incomplete field of tag 1 and then a complete control message of tag 2.
-fn cut_off_field_before_control() -> Program {
+/// Returns a program in an outage, with an incomplete field of tag 1 and, if `has_control_message`, a complete message of
+/// tag 2 behind it.
+fn cut_off_field(has_control_message: bool) -> Program {
     let mut program = Program::new(128 << 20);
     program.send_message((0, 1), 4 << 20, SendMode::Standard);
-    program.send_message((0, 2), 8, SendMode::Standard);
+    if has_control_message {
+        program.send_message((0, 2), 8, SendMode::Standard);
+    }
     (0..30).for_each(|_| program.run_step());
     program.set_outage(true);
     program
 }
 
+/// Correct: a site-local message can take the first receive, as it can without the control message.
 #[test]
-fn wildcard_receive_matches_a_cut_off_field_only_once_the_later_receive_is_awaited() {
-    let mut program = cut_off_field_before_control();
-    let gates = [(); 2].map(|()| Arc::new(WaitGate::default()));
-    gates[0].is_awaited.store(true, Ordering::Relaxed);
-    let operations = gates.clone().map(|gate| program.post_gated_receive(ANY_PATTERN, Some(gate)));
-    (0..100).for_each(|_| program.run_step());
-    assert!(operations.iter().all(|operation| program.is_unmatched(*operation)));
-    assert!(gates[1].is_blocked.load(Ordering::Relaxed));
-    gates[1].is_awaited.store(true, Ordering::Relaxed);
-    program.cluster.ranks[RECEIVER].retry_held_messages();
-    program.run_step();
-    assert_eq!(program.results, [(operations[1], 1)].into());
-    program.check_matches();
-}
-
-/// Correct: the first receive can still take a site-local message.
-#[test]
-fn known_issue_wildcard_receive_matches_a_cut_off_field_for_a_named_or_awaited_receive_behind_it() {
-    for source in [Some(0), None] {
-        let mut program = cut_off_field_before_control();
-        let operation = program.post_receive(ANY_PATTERN);
-        assert!(program.is_unmatched(operation));
-        program.post_receive(Pattern { source, ..ANY_PATTERN });
-        assert!(!program.is_unmatched(operation));
-        program.check_matches();
-    }
-}
-
-#[test]
-fn blocking_wildcard_probe_finds_a_control_message_behind_a_field_that_a_wildcard_receive_selects() {
-    for (receive_tag, probe_tag) in [(Some(1), None), (None, None), (None, Some(2))] {
-        let (mut program, pattern) = (cut_off_field_before_control(), Pattern { tag: probe_tag, ..ANY_PATTERN });
-        let operation = program.post_receive(Pattern { tag: receive_tag, ..ANY_PATTERN });
-        assert!(program.cluster.ranks[RECEIVER].lacks_payloads(&pattern, None));
-        assert!(program.is_unmatched(operation));
-        let rank = &mut program.cluster.ranks[RECEIVER];
-        assert!(!rank.await_payloads(&pattern, None), "receive_tag {receive_tag:?}, probe_tag {probe_tag:?}");
-        assert_eq!(rank.probe_message(&pattern, None), Ok(Some(program.messages[1])));
-        program.check_matches();
-    }
-}
-
-#[test]
-fn blocking_wildcard_probe_leaves_a_receive_unmatched_without_a_control_message_that_it_selects() {
-    for (mut program, tag) in [(cut_off_payload(), None), (cut_off_field_before_control(), Some(1))] {
-        let operation = program.post_receive(ANY_PATTERN);
-        assert!(program.cluster.ranks[RECEIVER].await_payloads(&Pattern { tag, ..ANY_PATTERN }, None));
-        assert!(program.is_unmatched(operation));
-        program.check_matches();
-    }
-}
-
-/// Rank 0 pauses within a payload of tag 1. Rank 1's message of that tag is behind the envelope limit.
-#[test]
-fn held_message_does_not_keep_another_source_behind_the_envelope_limit() {
-    for uses_probe in [false, true] {
-        let (mut program, pattern) = (Program::new(8 << 20), Pattern { tag: Some(1), ..ANY_PATTERN });
-        program.send_message((0, 1), 4 << 20, SendMode::Standard);
-        (0..10).for_each(|_| program.run_step());
-        program.cluster.paused.extend([0]);
-        (0..20_000).for_each(|_| program.send_message((1, 0), 8, SendMode::Standard));
-        program.send_message((1, 1), 100_000, SendMode::Standard);
-        program.cluster.run_for(Duration::from_secs(1));
-        let operation = (!uses_probe).then(|| program.post_receive(pattern));
-        for _ in 0..20 {
-            if uses_probe {
-                program.cluster.ranks[RECEIVER].await_payloads(&pattern, None);
-            }
-            program.cluster.run_for(Duration::from_millis(100));
+fn known_issue_second_wildcard_receive_makes_the_first_match_a_cut_off_field_before_a_control_message() {
+    for source in [None, Some(0)] {
+        for has_control_message in [false, true] {
+            let mut program = cut_off_field(has_control_message);
+            let operation = program.post_receive(ANY_PATTERN);
+            program.post_receive(Pattern { source, ..ANY_PATTERN });
+            (0..100).for_each(|_| program.run_step());
+            assert!(!program.results.contains_key(&operation), "the field has completed before the outage");
+            assert_eq!(program.is_unmatched(operation), !has_control_message, "second receive's source: {source:?}");
+            program.check_matches();
         }
-        let operation = operation.unwrap_or_else(|| program.post_receive(pattern));
-        program.run_step();
-        assert_eq!(program.results, [(operation, 20_001)].into(), "uses_probe: {uses_probe}");
+    }
+}
+
+/// Correct: the probe finds the control message, as it does if the field's receive names its source.
+#[test]
+fn known_issue_blocking_wildcard_probe_of_a_control_message_waits_for_a_field_that_a_wildcard_receive_selects() {
+    for (source, is_probe_blocked) in [(Some(0), false), (None, true)] {
+        let mut program = cut_off_field(true);
+        program.post_receive(Pattern { source, context: 0, tag: Some(1) });
+        for _ in 0..100 {
+            assert_eq!(program.cluster.ranks[RECEIVER].lacks_payloads(&ANY_PATTERN, None), is_probe_blocked);
+            program.run_step();
+        }
+        if is_probe_blocked {
+            program.set_outage(false);
+            program.run_until(|program| !program.cluster.ranks[RECEIVER].lacks_payloads(&ANY_PATTERN, None));
+        }
+        assert_eq!(program.cluster.ranks[RECEIVER].probe_message(&ANY_PATTERN, None), Ok(Some(program.messages[1])));
         program.check_matches();
     }
+}
+
+/// Rank 0 pauses within a payload of `paused_tag`. Rank 1 sends `backlog_count` messages of tag 0, and then one of tag 1.
+/// Returns whether a receive from any source with tag 1 gets that message within 2 s.
+fn receive_behind_backlog(paused_tag: u32, backlog_count: usize) -> bool {
+    let mut program = Program::new(8 << 20);
+    program.send_message((0, paused_tag), 4 << 20, SendMode::Standard);
+    (0..10).for_each(|_| program.run_step());
+    program.cluster.paused.extend([0]);
+    (0..backlog_count).for_each(|_| program.send_message((1, 0), 8, SendMode::Standard));
+    program.send_message((1, 1), 100_000, SendMode::Standard);
+    program.cluster.run_for(Duration::from_secs(1));
+    let operation = program.post_receive(Pattern { tag: Some(1), ..ANY_PATTERN });
+    program.cluster.run_for(Duration::from_secs(2));
+    program.run_step();
+    let is_received = program.results == [(operation, backlog_count + 1)].into();
+    program.check_matches();
+    is_received
+}
+
+/// Correct: the receive takes the message of the running sender, as it does if it does not select the paused sender's
+/// message, or if the backlog is below the envelope limit.
+#[test]
+fn known_issue_held_message_keeps_another_source_behind_the_envelope_limit() {
+    assert!(receive_behind_backlog(7, 20_000));
+    assert!(receive_behind_backlog(1, 200));
+    assert!(!receive_behind_backlog(1, 20_000));
 }
 
 #[test]
@@ -467,9 +424,7 @@ fn claimed_messages_of_a_channel_complete_in_send_order() {
     assert_eq!(Vec::from_iter(operations), [first, second, third, fourth]);
 }
 
-/// With `tracks_waits`, probes block, and half of the wildcard receives are never awaited.
-fn run_random_program(seed: u64, tracks_waits: bool) {
-    let lacks_payloads = if tracks_waits { RankEngine::await_payloads } else { RankEngine::lacks_payloads };
+fn run_random_program(seed: u64) {
     let mut rng = ChaCha8Rng::seed_from_u64(seed);
     let mut program = Program::new([64 << 10, 1 << 20, 128 << 20][seed as usize % 3]);
     let [named_probability, tag_probability] = [(); 2].map(|()| [0.1, 0.5, 0.9][rng.random_range(0..3)]);
@@ -486,15 +441,12 @@ fn run_random_program(seed: u64, tracks_waits: bool) {
                 let mode = if rng.random_bool(0.1) { SendMode::Synchronous } else { SendMode::Standard };
                 program.send_message((source, tag), [8, 300, 12_000, 200_000][rng.random_range(0..4)], mode);
             }
-            30..46 if tracks_waits && pattern.source.is_none() => {
-                program.post_gated_receive(pattern, Some(Arc::new(WaitGate::default())));
-            }
             30..62 => _ = program.post_receive(pattern),
             62..70 => {
                 let operation = program.receives.iter().map(|receive| receive.0).find(|id| program.is_unmatched(*id));
                 operation.inspect(|operation| program.cancel_receive(*operation));
             }
-            70..76 if rng.random_bool(0.3) || !lacks_payloads(rank, &pattern, None) => {
+            70..76 if rng.random_bool(0.3) || !rank.lacks_payloads(&pattern, None) => {
                 if let Some(message) = rank.claim_message(&pattern, None).unwrap() {
                     program.receives.push((rank.post_claimed_receive(now, &message, Box::new(Vec::new())), pattern));
                 }
@@ -509,13 +461,6 @@ fn run_random_program(seed: u64, tracks_waits: bool) {
 #[test]
 fn held_messages_match_in_order_while_wildcard_receives_are_taken() {
     for seed in 0..150 {
-        assert!(std::panic::catch_unwind(|| run_random_program(seed, false)).is_ok(), "seed {seed}");
-    }
-}
-
-#[test]
-fn held_messages_match_in_order_with_blocking_probes_and_unawaited_receives() {
-    for seed in 0..150 {
-        assert!(std::panic::catch_unwind(|| run_random_program(seed, true)).is_ok(), "seed {seed}");
+        assert!(std::panic::catch_unwind(|| run_random_program(seed)).is_ok(), "seed {seed}");
     }
 }

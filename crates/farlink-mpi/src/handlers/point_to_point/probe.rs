@@ -113,7 +113,7 @@ fn run_probe(
     if flag.is_some() && rank.is_none_or(|rank| get_session().endpoint.is_local(rank)) {
         progress::read_local_input();
     }
-    let scope = if flag.is_none() { ProbeScope::AwaitedPayload } else { ProbeScope::Envelope };
+    let scope = if flag.is_none() { ProbeScope::Payload } else { ProbeScope::Envelope };
     let probe =
         Probe { communicator, pattern: create_pattern(communicator, rank, tag), is_claiming: output.is_some(), scope };
     let (needs_watch, mut watch) = (flag.is_none() && rank.is_none(), None);

@@ -215,9 +215,6 @@ impl Operation for Receive {
         if self.stall.is_some() {
             return self.is_cancelled.then(create_cancelled);
         }
-        if !self.request.is_complete() {
-            get_session().endpoint.mark_awaited(&self.request);
-        }
         let completion = self.request.is_complete().then(|| self.request.take_completion_mut())??;
         let envelope = match completion.result {
             Ok(envelope) => envelope,

@@ -204,21 +204,6 @@ impl Receiver {
         is_waiting
     }
 
-    /// See [`RankEngine::await_payloads`](crate::RankEngine::await_payloads). Requires that `pattern` lacks payloads.
-    pub fn await_payloads(&mut self, pairs: &mut PairTable, pattern: &Pattern) -> bool {
-        while let Some(source) = self.matching.find_blocked_source(pairs, pattern)
-            && self.force_match(pairs, &Pattern { source: Some(source), ..*pattern })
-        {
-            if !self.lacks_payloads(pairs, pattern) {
-                return false;
-            }
-        }
-        if self.has_blocked_peers() {
-            self.probed_patterns.insert(*pattern);
-        }
-        true
-    }
-
     /// Returns the message of a probe. If that depends on a held message, its receive matches first.
     fn find_message(&mut self, pairs: &mut PairTable, pattern: &Pattern) -> Option<FoundMessage> {
         loop {
@@ -330,20 +315,16 @@ impl Receiver {
     /// Gives the peers without credit what has become free, and repeats the demands.
     pub fn run_credit_timer(&mut self, pairs: &mut PairTable) {
         let mut selectors_by_source = BTreeMap::<_, BTreeSet<_>>::new();
-        for Pattern { source, context, tag } in self.iter_receives().map(|request| request.pattern) {
+        let mut patterns = Vec::from_iter(self.iter_receives().map(|request| request.pattern));
+        // A receive with a held message needs no further envelope.
+        patterns.retain(|pattern| !self.matching.awaits_payloads() || !self.matching.selects_message(pattern));
+        for Pattern { source, context, tag } in patterns {
             selectors_by_source.entry(source).or_default().insert(Selector { context, tag });
         }
         for peer in std::mem::take(&mut self.blocked_peers) {
             self.update_inbound(pairs, peer, |_, _, _| {});
             let sources = [None, Some(peer)].into_iter().filter(|_| self.blocked_peers.contains(&peer));
-            let mut selectors: BTreeSet<_> =
-                sources.filter_map(|source| selectors_by_source.get(&source)).flatten().copied().collect();
-            if self.matching.awaits_payloads() {
-                // A receive needs no further envelope from the source of its held message, but from every other one.
-                selectors.retain(|&Selector { context, tag }| {
-                    !self.matching.selects_message(&Pattern { source: Some(peer), context, tag })
-                });
-            }
+            let selectors = sources.filter_map(|source| selectors_by_source.get(&source)).flatten().copied().collect();
             pairs.update_pair(peer, |pair, _| pair.inbound.repeat_demands(selectors));
         }
         let patterns = std::mem::take(&mut self.probed_patterns);
@@ -461,11 +442,8 @@ impl Receiver {
 
     /// Demands the messages of `pattern` from the peers without credit. They may wait behind unreceived ones, and a
     /// correct program would then deadlock.
-    fn demand_messages(&mut self, pairs: &mut PairTable, Pattern { source, context, tag }: Pattern) {
+    fn demand_messages(&self, pairs: &mut PairTable, Pattern { source, context, tag }: Pattern) {
         for peer in self.blocked_peers.range(source.map_or(0..=u32::MAX, |source| source..=source)) {
-            if source.is_none() && self.matching.selects_message(&Pattern { source: Some(*peer), context, tag }) {
-                continue;
-            }
             pairs.update_pair(*peer, |pair, _| pair.inbound.demand_message(Selector { context, tag }));
         }
     }

@@ -7,7 +7,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use super::{FoundMessage, Match, Matching, accept_message};
-use crate::rank::api::{OperationId, RankEvent, ReceiveRequest};
+use crate::rank::api::{OperationId, RankEvent};
 use crate::rank::pair_table::PairTable;
 use crate::wire::routed::Segment;
 use crate::{Envelope, Pattern};
@@ -118,58 +118,25 @@ impl Matching {
         occupying.inspect(|(source, _)| self.held.occupying_source = *source).is_some()
     }
 
-    /// Returns whether a complete message of another tag waits for the match of `message`, and has an awaited receive
-    /// besides `receive_id`, which would take `message`.
-    fn blocks_successor(
-        &mut self,
-        pairs: &mut PairTable,
-        receive_id: u64,
-        (_, envelope, sequence): FoundMessage,
-    ) -> bool {
+    /// Returns whether a complete message of another tag waits for the match of `message`, and has a receive besides
+    /// `receive_id`, which would take `message`.
+    fn blocks_successor(&mut self, pairs: &PairTable, receive_id: u64, (_, envelope, sequence): FoundMessage) -> bool {
         let Some(pair) = pairs.get_pair(envelope.source) else { return false };
-        let (mut checked_tag, mut has_new_report) = (envelope.tag, false);
-        let mut is_awaited = |request: &ReceiveRequest| {
-            let Some(gate) = &request.gate else { return true };
-            // In this order, a concurrent first wait either sees the report or is seen here.
-            has_new_report |= gate.report_blocked();
-            gate.is_awaited()
-        };
+        let mut checked_tag = envelope.tag;
         let patterns =
             [None, Some(envelope.source)].map(|source| Pattern { source, context: envelope.context, tag: None });
-        let is_blocking = patterns.iter().any(|pattern| self.matcher.has_receive_with_pattern(pattern))
+        patterns.iter().any(|pattern| self.matcher.has_receive_with_pattern(pattern))
             && self.matcher.iter_receives().nth(1).is_some()
             && pair.inbound.iter_complete_successors(sequence).any(|successor| {
                 successor.context == envelope.context
                     && successor.tag != envelope.tag
                     && std::mem::replace(&mut checked_tag, successor.tag) != successor.tag
                     && self.matcher.find_receive(successor).is_some_and(|(_, request)| request.pattern.tag.is_none())
-                    && self.matcher.iter_receives().any(|(id, _, request)| {
-                        id != receive_id && request.pattern.selects_envelope(successor) && is_awaited(request)
-                    })
-            });
-        if has_new_report {
-            // The event wakes a thread that waits for several requests.
-            pairs.resources.events.push_back(RankEvent::ProbeChanged);
-        }
-        is_blocking
-    }
-
-    /// Returns a source whose first message that `pattern` selects is held, and is complete or precedes a complete one of
-    /// another tag that `pattern` selects.
-    pub fn find_blocked_source(&mut self, pairs: &PairTable, pattern: &Pattern) -> Option<u32> {
-        if self.held.is_empty() {
-            return None;
-        }
-        let is_blocked = |matching: &mut Self, (_, envelope, sequence): FoundMessage| {
-            let is_selected =
-                |successor: &Envelope| successor.tag != envelope.tag && pattern.selects_envelope(successor);
-            matching.matcher.find_receive(&envelope).is_some()
-                && pairs.get_pair(envelope.source).is_some_and(|pair| {
-                    pair.inbound.has_payload(sequence) == Some(true)
-                        || pair.inbound.iter_complete_successors(sequence).any(is_selected)
-                })
-        };
-        self.search_sources(pattern, is_blocked).map(|(_, envelope, _)| envelope.source)
+                    && self
+                        .matcher
+                        .iter_receives()
+                        .any(|(id, _, request)| id != receive_id && request.pattern.selects_envelope(successor))
+            })
     }
 
     /// Returns whether a posted receive or a probe may wait for a payload.
