@@ -62,3 +62,19 @@ The later commit also has the speed changes of [the final measurements](final-me
 | `kilometer` | 4.78 ¹, 3.07, 2.76 | 2.59, 2.53, 2.52 | 2,102, 607, 608 | 175, 115, 157 | 1.3–1.6 | 1.1 |
 
 ¹ That run failed the benchmark's check. Only its verdict was kept, and not the promise that it broke.
+
+## The later fixes of the link, the matching and the direct transfers
+
+`be13269d` (before) and `72410bcb` (after) each ran their own `farlink bench --case NAME --mode mpi --exchanges 3`, alternately, three times each, on an idle 32-core EPYC. Times are the mean of each run's exchanges, divided by the link floor.
+The later commit also has all speed changes in between, and two changes that were then undone: early resends and the limit of inline payloads.
+
+| Case | Time before | Time after | Control p99 before (ms) | After (ms) | Rank CPU before (s/GB) | After | Relay CPU before | After |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| `small-fields` | 1.14, 1.08, 1.06 | 1.05, 1.05, 1.05 | 1,283, 393, 428 | 206, 189, 171 | 3.1–3.6 | 2.9–3.0 | 0.9 | **1.2** |
+| `loss` | 1.24, 1.16, 1.15 | 1.16, 1.22, 1.11 | 51, 47, 54 | 41, 40, 44 | 2.6 | 2.4–2.6 | 2.0–2.1 | 2.1–2.2 |
+| `kilometer` | 3.45, 2.68, 2.96 | 2.42, 2.38, 2.36 | 962, 648, 600 | 79, 78, 81 | 1.3–1.4 | 1.1 | 0.6–0.8 | 0.6 |
+
+The times of `coupled` were cut off that output; its relays took 0.9 to 1.0 s/GB before, and 1.0 to 1.1 after. An earlier set, of `0b1d0c9e` against `7fc6cecd`, gave 1.010 to 1.019 before and 1.011 to 1.012 after for `coupled`, 1.055 to 1.115
+and 1.049 to 1.052 for `small-fields`, and 1.24 to 1.30 and 1.20 to 1.29 for `loss`.
+
+In a further set, of `be13269d` against `e38e8eae`, the hypervisor withheld 23 to 56% of the processors and up to 49% of the packets were late, so it compares nothing. All 24 of its runs verified every byte.
