@@ -6,6 +6,6 @@
 
 **Cause.** The old step survived, and saw a running job without its batch host.
 
-**Fix.** The watcher exits if the job's restart count exceeds its own.
+**Fix.** The watcher exits if the job's restart count exceeds its own. A second independent test showed that a successor inherited the count of a requeued predecessor, which defeated that comparison, so `submit_successor.sh` removes it.
 
-**Test.** `example_watcher_from_before_a_requeue_leaves_the_job_alone`, with mocks.
+**Tests.** `example_watcher_from_before_a_requeue_leaves_the_job_alone` and `example_successor_does_not_inherit_the_restart_count`, with mocks.

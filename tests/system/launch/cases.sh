@@ -683,6 +683,16 @@ example_submits_its_successor_after_a_long_outage_of_the_controller() {
   [[ $(wc -l < submissions) == 1 ]]
 }
 
+# `sbatch` is a mock that records the environment that it would export.
+example_successor_does_not_inherit_the_restart_count() {
+  mkdir mocks nodes-7
+  printf '#!/bin/sh\necho "${SLURM_RESTART_COUNT-unset}" > exported_count\n' > mocks/sbatch
+  chmod +x mocks/sbatch
+  expect_status 0 env "PATH=$PWD/mocks:$PATH" SLURM_JOB_ID=7 SLURM_JOB_PARTITION=valid SLURM_RESTART_COUNT=1 \
+    "$examples/submit_successor.sh" ocean
+  [[ $(< exported_count) == unset ]]
+}
+
 # `squeue` is a mock. As in a preemption, the job's end advances and the command fails, long before the next periodic query.
 preemption_with_a_short_grace_time_asks_for_a_successor() {
   mkdir mocks

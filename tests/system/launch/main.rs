@@ -46,6 +46,7 @@ test_cases!(
     known_issue_status_says_finished_after_a_command_that_fails_after_finalize,
     example_watcher_from_before_a_requeue_leaves_the_job_alone,
     example_submits_its_successor_after_a_long_outage_of_the_controller,
+    example_successor_does_not_inherit_the_restart_count,
     preemption_with_a_short_grace_time_asks_for_a_successor,
     late_signal_of_a_cancelled_job_asks_for_no_successor,
     known_issue_cancelled_job_that_has_released_nodes_asks_for_a_successor,
