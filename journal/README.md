@@ -192,6 +192,7 @@ Bugs:
 - [A relay exceeded a small `relay_memory`](bug-small-relay-memory.md)
 - [Many bulk threads exceeded a small `relay_memory`](bug-threads-exceed-relay-memory.md)
 - [A relay exceeded the least `relay_memory`](bug-four-threads-exceed-the-least-relay-memory.md)
+- [`farlink run` waited for relays that had refused their `relay_memory`](bug-run-waits-for-refused-relays.md)
 - [A receive into a write-protected buffer killed the rank](bug-tracked-receive-buffer.md)
 - [Unmatched payload took twice its charge](bug-unmatched-payload-memory.md)
 - [150,000 unreceived sends within a site deadlocked](bug-unreceived-local-sends.md)

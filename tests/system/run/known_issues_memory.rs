@@ -19,3 +19,14 @@ fn relay_stays_within_a_small_relay_memory() {
         expect_report(&mut create_run_command(&[], &path), 0);
     }
 }
+
+#[test]
+fn relay_memory_below_the_minimum_is_refused_before_the_start() {
+    let directory = TempDir::new().unwrap();
+    let path = directory.path().join("scenario.toml");
+    fs::write(&path, SCENARIO).unwrap();
+    let output = create_run_command(&[], &path).output().unwrap();
+    let stderr = String::from_utf8_lossy(&output.stderr);
+    assert!(stderr.contains("relay_memory = 16 MiB is below the 32 MiB"), "{stderr}");
+    assert_eq!((output.status.code(), output.stdout.len()), (Some(2), 0), "{stderr}");
+}

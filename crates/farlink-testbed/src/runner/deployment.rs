@@ -61,6 +61,7 @@ impl<'a> Deployment<'a> {
             let lan_address = SocketAddr::from((network.get_lan_address(Host::Gateway(relay)), LAN_PORT));
             (lan_address.into(), get_wan_address(&network, relay).into())
         });
+        job.check_relay_memory()?;
         job.sensors = sensors::create_sensors(scenario, directory.path())?;
         let executable = options.executable.as_ref().map_or_else(env::current_exe, std::path::absolute)?;
         let deployment = Self { scenario, options, network: network.into(), job, nodes, secret, executable, directory };
